@@ -17,7 +17,7 @@ An increment saves its manifest, and then checks that no base has such a marker 
 | Deleting the base's `SHA256SUMS` as the marker | A `prune` that is killed before it restores the file damages the base of a successful increment |
 | One marker name for all runs | One `prune` that withdraws it would expose the deletion of another |
 
-**Cost.** Both commands can fail. `prune` needs the right to create objects; it worked on a full tmpfs. A backup that a killed `prune` has marked restores as before, but cannot be a base.
+**Cost.** Both commands can fail. `prune` needs the right to create objects; [F189](bug-f189-prune-on-full-file-system.md) covers a full file system. A backup that a killed `prune` has marked restores as before, but cannot be a base until [the next `prune`](bug-f195-marker-on-kept-base.md).
 A `prune` or `backup` of 0.3.0 takes no part in this.
 
 **Tests.** `TestIncrementThatSucceedsBesidePruneCanBeRestored` in `internal/node` runs each command whole before each file operation of the other.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -232,4 +233,101 @@ func TestPruneWithAFastClockKeepsRecentBackups(t *testing.T) {
 	result, err = backup.Prune(t.Context(), s.parent, options)
 	require.NoError(t, err)
 	require.Len(t, result.Deleted, 1)
+}
+
+// pruneWithoutSpace fails the creation of the second marker, as a full file system does. It calls onRename before each
+// file operation while a renamed marker exists.
+func (s backupSet) pruneWithoutSpace(onRename func()) error {
+	ctx := &steppingContext{Context: s.t.Context()}
+	hasFailed, initialCount := false, len(s.listMarkers(""))
+	ctx.onStep = func() error {
+		defer ctx.remainingStepCount.Store(0)
+		if !hasFailed && len(s.listMarkers("")) > initialCount {
+			hasFailed = true
+			return syscall.ENOSPC
+		}
+		if len(s.listMarkers(".SHA256SUMS")) > 0 {
+			onRename()
+		}
+		return nil
+	}
+	_, err := backup.Prune(ctx, s.parent, backup.PruneOptions{Now: time.Now().Add(time.Hour)})
+	require.True(s.t, hasFailed)
+	return err
+}
+
+func (s backupSet) listMarkers(suffix string) []string {
+	markers, err := filepath.Glob(s.getPath("*/deleting-*" + suffix))
+	require.NoError(s.t, err)
+	return markers
+}
+
+func TestPruneFreesAFullFileSystem(t *testing.T) {
+	t.Parallel()
+	s := startBackupSet(t)
+	for _, name := range []string{"monday", "tuesday", "wednesday"} {
+		s.addBackup(name, "")
+	}
+	killed := backupSet{s.testNode, t.TempDir()}
+	require.NoError(t, s.pruneWithoutSpace(sync.OnceFunc(func() {
+		require.NoError(t, os.CopyFS(killed.parent, os.DirFS(s.parent)))
+	})))
+
+	require.Len(t, killed.listMarkers(".SHA256SUMS"), 1)
+	killed.requireRowCount(killed.getPath("monday"), 1)
+	options := &backup.CreateOptions{Base: killed.getPath("monday")}
+	_, err := backup.Create(t.Context(), s.connectClient().RunAdminOperation, killed.getPath("thursday"), options)
+	require.ErrorContains(t, err, "has begun to delete")
+	require.NoError(t, killed.pruneWithoutSpace(func() {}))
+	for _, set := range []backupSet{s, killed} {
+		remaining, _ := filepath.Glob(set.getPath("*"))
+		require.Equal(t, []string{set.getPath("wednesday")}, remaining)
+	}
+}
+
+// A paused run looks like a killed one, so it must not delete the backup afterwards.
+func TestPruneCancelsTheMarkerOfAnotherRunInAKeptBackup(t *testing.T) {
+	t.Parallel()
+	original := startBackupSet(t)
+	original.addBackup("monday", "")
+	original.addBackup("tuesday", "")
+	cancelCount := 0
+	original.runAtEachStep(func(s backupSet, newContext func(func() error) context.Context) {
+		isCancelled := false
+		_, _ = backup.Prune(newContext(func() error {
+			if len(s.listMarkers("")) == 0 {
+				return nil
+			}
+			_, err := backup.Prune(t.Context(), s.parent, backup.PruneOptions{Keep: time.Hour, Now: time.Now()})
+			require.NoError(t, err)
+			_, err = os.Stat(s.getPath("monday"))
+			if isCancelled = err == nil && len(s.listMarkers("")) == 0; isCancelled {
+				cancelCount++
+				s.addBackup("wednesday", "monday")
+			}
+			return nil
+		}), s.parent, backup.PruneOptions{Now: time.Now().Add(time.Hour)})
+		if isCancelled {
+			_, err := backup.Verify(t.Context(), s.getPath("wednesday"), "", nil)
+			require.NoError(t, err)
+		}
+	})
+	require.Positive(t, cancelCount)
+}
+
+func TestIncrementWhoseBaseWasPrunedGivesAdviceThatWorks(t *testing.T) {
+	t.Parallel()
+	s := startBackupSet(t)
+	s.addBackup("monday", "")
+	s.addBackup("tuesday", "")
+	options := &backup.CreateOptions{Base: s.getPath("monday"), Progress: func(string, int64) io.Writer {
+		_, err := s.pruneBackups(nil)
+		require.NoError(t, err)
+		return io.Discard
+	}}
+	_, err := backup.Create(t.Context(), s.connectClient().RunAdminOperation, s.getPath("wednesday"), options)
+	require.ErrorContains(t, err, "with another --base or none")
+	require.NotContains(t, err.Error(), "resume")
+	s.addBackup("wednesday", "")
+	s.requireRowCount(s.getPath("wednesday"), 3)
 }

@@ -69,7 +69,9 @@ func Create(
 		d.progress = options.Progress.beginStep("Backing up", unknownSize)
 		err = d.copySnapshot(ctx, m)
 	}
-	if err != nil && d.hasStoredPart.Load() {
+	if errors.Is(err, errBaseUnusable) {
+		err = fmt.Errorf("%w\nrepeat the command with another --base or none, or delete %s", err, store)
+	} else if err != nil && d.hasStoredPart.Load() {
 		return nil, fmt.Errorf("%w\nrepeat the command within %s to resume the backup, or delete %s", err, resumeTimeout,
 			store)
 	}
@@ -138,11 +140,20 @@ func (d *download) checkRestorable(ctx context.Context, created *storedBackup) e
 	if err := d.pin.CheckLocation(); err != nil {
 		return err
 	}
-	if err := created.openBases(ctx); err != nil {
+	err := created.openBases(ctx)
+	if err == nil {
+		err = created.base.checkChain(ctx)
+	}
+	if errors.Is(err, ErrDamaged) || errors.Is(err, errMarked) {
+		return fmt.Errorf("%w: %w", errBaseUnusable, err)
+	}
+	if err != nil {
 		return err
 	}
-	return created.checkChain(ctx)
+	return created.checkObjects(ctx)
 }
+
+var errBaseUnusable = errors.New("the base has become unusable during the backup")
 
 // deleteStoredManifest makes room for the manifest of this run, unless another run has completed the backup meanwhile.
 func (d *download) deleteStoredManifest(ctx context.Context) error {

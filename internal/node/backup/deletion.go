@@ -9,42 +9,33 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
-// Prune and Create share no lock, so each publishes first and checks afterwards. Prune creates a deletion marker in each
-// obsolete backup, and then looks for increments that need one. Create saves its manifest, and then looks for markers in
-// its bases. At least one of them sees the other, and fails. A restore ignores markers, so a killed Prune damages no
-// backup that an increment needs.
-
-// markerPrefix starts the name of a deletion marker, which is an empty object. The rest is unique to one run of Prune.
-const markerPrefix = "deleting-"
-
-func listMarkers(ctx context.Context, store *objectstore.Store) ([]string, error) {
-	names, err := store.ListNames(ctx, "")
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, markerPrefix) }), err
-}
+var errMarked = errors.New("'backup prune' has begun to delete")
 
 // checkChain fails if b or one of its opened bases lacks a part, or has a deletion marker.
 func (b *storedBackup) checkChain(ctx context.Context) error {
 	for ; b != nil; b = b.base {
-		// A deletion removes the parts before the markers, so the markers must be listed first.
-		markers, err := listMarkers(ctx, b.store)
-		if err != nil {
-			return err
-		}
-		if len(markers) > 0 {
-			return fmt.Errorf("'backup prune' has begun to delete %s; take a full backup", b.store)
-		}
-		if err := b.checkParts(ctx); err != nil {
+		if err := b.checkObjects(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (b *storedBackup) checkParts(ctx context.Context) error {
+// checkObjects is checkChain without the bases.
+func (b *storedBackup) checkObjects(ctx context.Context) error {
+	// A deletion removes the parts before the markers, so the markers must be listed first.
+	markers, err := listWithPrefix(ctx, b.store, markerPrefix)
+	if err != nil {
+		return err
+	}
+	if len(markers) > 0 {
+		return fmt.Errorf("%w %s; take a full backup", errMarked, b.store)
+	}
 	parts, err := b.store.ListNames(ctx, partDirectory)
 	for i := 0; err == nil && i < len(b.Checkpoint.Files); i++ {
 		name := b.Checkpoint.Files[i].Name
@@ -56,31 +47,58 @@ func (b *storedBackup) checkParts(ctx context.Context) error {
 }
 
 // deleteBackups takes backups of parent in order of time. It deletes none if another backup needs one of them.
-func deleteBackups(ctx context.Context, parent *objectstore.Store, obsolete []*storedBackup) (err error) {
-	marker := fmt.Sprintf("%s%016x", markerPrefix, rand.Uint64())
-	var intact []*storedBackup
+func deleteBackups(ctx context.Context, parent *objectstore.Store, obsolete []*storedBackup) error {
+	runID := fmt.Sprintf("%016x", rand.Uint64())
+	remaining, err := deleteWithMarkers(ctx, parent, obsolete, func(store *objectstore.Store) deletionMarker {
+		return &createdMarker{store, runID}
+	})
+	if len(remaining) > 0 && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+		_, err = deleteWithMarkers(ctx, parent, remaining, func(store *objectstore.Store) deletionMarker {
+			return &renamedMarker{store: store, runID: runID}
+		})
+	}
+	return err
+}
+
+// deleteWithMarkers returns the prefix of obsolete that it has not begun to delete.
+func deleteWithMarkers(
+	ctx context.Context, parent *objectstore.Store, obsolete []*storedBackup,
+	newMarker func(*objectstore.Store) deletionMarker,
+) (_ []*storedBackup, err error) {
+	var markers []deletionMarker
 	defer func() {
-		for _, b := range intact {
-			err = errors.Join(err, b.store.DeleteObject(context.WithoutCancel(ctx), marker))
+		for _, marker := range markers {
+			err = errors.Join(err, marker.withdrawMarker(context.WithoutCancel(ctx)))
 		}
 	}()
-	for _, b := range obsolete {
-		intact = append(intact, b)
-		if err := ensureObject(ctx, b.store, marker, nil); err != nil {
-			return err
+	for i, b := range obsolete {
+		markers = append(markers, newMarker(b.store))
+		if err := markers[i].publishMarker(ctx); err != nil {
+			return obsolete, err
 		}
 	}
 	if err := checkStillObsolete(ctx, parent, obsolete); err != nil {
-		return err
+		return obsolete, err
 	}
 	// An increment goes before its base, so an interruption leaves none without it.
 	for i, b := range slices.Backward(obsolete) {
-		intact = intact[:i]
+		if err := markers[i].confirmDeletion(ctx); err != nil {
+			return obsolete[:i+1], err
+		}
+		markers = markers[:i]
 		if err := deleteObjects(ctx, b.store); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// listDeletionObjects returns the decisions and the markers in store.
+func listDeletionObjects(ctx context.Context, store *objectstore.Store) ([]string, error) {
+	names, err := store.ListNames(ctx, "")
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, decisionPrefix) && !strings.HasPrefix(name, markerPrefix)
+	}), err
 }
 
 // checkStillObsolete lists parent again, because the verification that follows the first listing can take hours.
@@ -114,7 +132,7 @@ func deleteObjects(ctx context.Context, store *objectstore.Store) error {
 	if err := deleteTemporaryFiles(ctx, store); err != nil {
 		return err
 	}
-	markers, err := listMarkers(ctx, store)
+	markers, err := listDeletionObjects(ctx, store)
 	if err != nil {
 		return err
 	}
@@ -135,9 +153,13 @@ func deleteObjects(ctx context.Context, store *objectstore.Store) error {
 
 // deleteRemnants deletes what a killed Create or Prune has left in store, which is no complete backup.
 func deleteRemnants(ctx context.Context, store *objectstore.Store) error {
-	markers, err := listMarkers(ctx, store)
+	markers, err := listDeletionObjects(ctx, store)
 	if err != nil {
 		return err
+	}
+	if hasManifest, err := store.HasObject(ctx, manifestName); hasManifest || err != nil {
+		// A cancelled marker leaves its decision in a backup that stays.
+		markers = slices.DeleteFunc(markers, func(name string) bool { return strings.HasPrefix(name, decisionPrefix) })
 	}
 	if parts, err := store.ListNames(ctx, partDirectory); err == nil && len(parts) == 0 && len(markers) > 0 {
 		return deleteObjects(ctx, store)

@@ -110,6 +110,12 @@ func readManifest(ctx context.Context, store *objectstore.Store) (*Manifest, err
 		return nil, err
 	}
 	checksums, err := readObject(ctx, store, checksumsName)
+	if errors.Is(err, ErrDamaged) {
+		var name string
+		if name, err = findChecksumsName(ctx, store); err == nil {
+			checksums, err = readObject(ctx, store, name)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

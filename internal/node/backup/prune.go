@@ -90,6 +90,11 @@ func Prune(ctx context.Context, location string, options PruneOptions) (*PruneRe
 	if err := deleteBackups(ctx, parent, obsolete); err != nil {
 		return nil, err
 	}
+	for _, b := range backups {
+		if !slices.Contains(obsolete, b) && !isLink(b.store) {
+			_ = cancelMarkers(ctx, b.store) // The next run tries again.
+		}
+	}
 	for _, name := range ignored {
 		if store := parent.Resolve(name); !isLink(store) {
 			_ = deleteRemnants(ctx, store) // The entry may be another user's.

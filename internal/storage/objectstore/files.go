@@ -122,6 +122,16 @@ func (fileBackend) deleteObject(ctx context.Context, key string) error {
 	return ignoreMissing(os.Remove(key))
 }
 
+func (fileBackend) renameObject(ctx context.Context, key, newKey string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := os.Rename(key, newKey); err != nil {
+		return err
+	}
+	return diskio.SyncDirectory(vfs.Default, filepath.Dir(newKey))
+}
+
 // deleteEmptyDirectory does not use os.Remove, which would also delete a symbolic link to a directory that is in use.
 func (fileBackend) deleteEmptyDirectory(key string) { _ = syscall.Rmdir(key) }
 

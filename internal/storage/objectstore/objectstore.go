@@ -116,6 +116,16 @@ func (s *Store) DeleteObject(ctx context.Context, name string) error {
 	return nil
 }
 
+// RenameObject is atomic and durable, and needs no free inode. It replaces newName, which must be in the same directory.
+// On S3 the error matches errors.ErrUnsupported.
+func (s *Store) RenameObject(ctx context.Context, name, newName string) error {
+	err := errors.ErrUnsupported
+	if files, isLocal := s.backend.(fileBackend); isLocal {
+		err = files.renameObject(ctx, s.getKey(name), s.getKey(newName))
+	}
+	return s.describeError("rename", name, err)
+}
+
 // DeleteTemporaryFiles deletes what interrupted calls of CreateObject have left in directory. A running call starts
 // again.
 func (s *Store) DeleteTemporaryFiles(ctx context.Context, directory string) error {
