@@ -23,5 +23,6 @@ Both were left as they are.
 `go test` runs 60 of those, and bounds the seeds that end in need of `recover`.
 
 The injector destroyed fewer than half of four data nodes. It now destroys up to half, as the assumptions allow.
+In 2 of 20,000 seeds (84008438 and 84011049) a log grant for exactly those two then committed, which breaks the assumption about even clusters. So the check that accepts a wait for `recover` now takes the destroyed disks together, and no longer one at a time.
 
 **Cost.** None in the product. **Tests.** `TestSeedsOfEveryConfigurationPass`, and the case of one confirming node among the violations of `historycheck`.

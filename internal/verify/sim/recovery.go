@@ -131,12 +131,14 @@ func (s *simulation) isRecovered() bool {
 		})
 }
 
-// needsOfflineRecovery reports whether a log grant for one disk committed although that disk had just been
-// destroyed. The design then waits for `quorate recover`.
+// needsOfflineRecovery reports whether a log grant for half of the data nodes committed although all their disks had
+// just been destroyed. The design then waits for `quorate recover`.
 func (s *simulation) needsOfflineRecovery() bool {
-	return s.state.Leader == api.NoNode && len(s.listMembers(func(n *node) bool {
-		return n.lostIncarnation != 0 && n.isDamaged() && s.meetsLogGrant(api.NodeSet(0).With(n.slot))
-	})) > 0
+	var destroyed api.NodeSet
+	for _, n := range s.listMembers(func(n *node) bool { return n.lostIncarnation != 0 && n.isDamaged() }) {
+		destroyed = destroyed.With(n.slot)
+	}
+	return s.state.Leader == api.NoNode && s.meetsLogGrant(destroyed)
 }
 
 // runFinalRequests writes to every table on every node, reads everything back, and asks for the fate of
