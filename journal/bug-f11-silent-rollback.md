@@ -32,7 +32,8 @@ The check used to end after 10 minutes, since an ended router would keep tombsto
 The shared entry of the routers beyond the leader's limit never reports, and now counts like an ended router.
 
 **Cost.** A record to acknowledge, 10 minutes after a crash of the nodes that met a weak rule, if a router or another node has ended too that acknowledged such writes in the 10 s before. With the timeout cut to 3 s, a SIGKILL of all nodes under direct `ASYNC` load gave one.
-A crash of the leader alone, rolling restarts and stops of the whole cluster gave none.
+A crash of the leader alone, rolling restarts and stops of the whole cluster gave none. [F190](bug-f190-clean-shutdown-leaves-a-record.md) has the clean shutdown that did.
+Each new leader waits the 10 minutes again, which delays the record; the check stays meanwhile.
 
 **Test.** `TestGatewayThatNeverReportsLeavesAPossibleLoss`.
 

@@ -14,6 +14,7 @@
 
 An orphan that restarted nodes can bring to meet its rule may have been acknowledged. Once they have stored it, it has met that rule in any case, so it commits without a decision or a receipt. An orphan that needs a node which has kept running is still dropped.
 A node takes the frames only once its log has passed the fork, because the end of an orphan log also stands for the history below it.
+An `ASYNC` write that had read the undecided one got no receipt in the simulator, since it waits until that decision is safe.
 
 **Cost.** After the crash of all nodes of a weak rule, an unacknowledged orphan commits instead of being dropped, and the fence lasts for one more pass over the orphan log. If such a node fails again meanwhile, the fence awaits it. It needs cluster version 4.
 

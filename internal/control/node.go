@@ -300,6 +300,7 @@ func (n *Node) publishView() {
 		// A durable BeginEpoch is the seal. Only the report to the controller waits for the promise.
 		SealEpoch: state.Epoch, StampedTruncation: n.stamps.storedTruncation, Time: n.clock.time,
 		SlowNodes: n.detector.slowNodes, Hold: n.detector.hold, RollbackEpoch: n.check.evidence.Epoch,
+		FollowsCleanStop: n.check.cleanStop.recorder != 0,
 	}
 	if n.lease.epoch == state.Epoch && state.Leader == n.self {
 		view.PromisedAt = n.lease.promisedAt

@@ -53,6 +53,8 @@ type View struct {
 	// RollbackEpoch, if not 0, says that members have seen an old image or a damaged log of this node. Its present files
 	// may lack confirmations of that epoch and of earlier ones.
 	RollbackEpoch uint64
+	// FollowsCleanStop says that this process has started from the last stamp of a clean stop.
+	FollowsCleanStop bool
 }
 
 // GetTornEpoch returns the epoch from which the node may have lost its last appends, or 0. logTornEpoch is

@@ -23,6 +23,9 @@ type LossCheck struct {
 type Unreported struct {
 	Nodes      api.NodeSet `json:",omitempty"`
 	GatewayIDs []GatewayID `json:",omitempty"`
+	// FollowsCleanStops says that no crash is suspected, only images of cleanly stopped nodes. A gateway that never reports
+	// then leaves no loss record: it may have ended in the same shutdown.
+	FollowsCleanStops bool `json:",omitempty"`
 }
 
 // IsEmpty reports whether no evidence can follow.
@@ -104,6 +107,9 @@ func (s *State) addFailoverChecks(coverage Coverage) {
 		}
 		end, _ := s.History.FindEnd(start.Epoch)
 		check := LossCheck{Loss: s.newListedLoss(start.Epoch, end, tables)}
+		crashed := coverage
+		crashed.Uncertain &^= coverage.CleanlyStopped
+		check.FollowsCleanStops = len(s.listUnverifiedTables(start.Epoch, crashed)) == 0
 		for _, gateway := range check.Gateways {
 			if !gateway.RanOn(coverage.Uncertain) {
 				check.GatewayIDs = append(check.GatewayIDs, gateway.GatewayID)

@@ -90,6 +90,9 @@ func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolutio
 		return false
 	}
 	if m.state.GetClusterVersion() >= api.ClusterVersion4 {
+		crashed := m.describeCoverage(fence)
+		crashed.Uncertain &^= crashed.CleanlyStopped
+		unreported.FollowsCleanStops = len(fence.ListUnverifiedGrants(crashed)) == 0
 		j.lift.SurvivingIndex = checkedIndex
 		j.lift.CheckedTables, j.lift.Unreported = metadata.ListGrantTables(suspect), unreported
 	}

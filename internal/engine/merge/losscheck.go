@@ -90,9 +90,10 @@ func (m *Merger) evaluateLossCheck(
 	isAwaited := slices.ContainsFunc(check.GatewayIDs, func(id metadata.GatewayID) bool {
 		return slices.Contains(unreported, id)
 	})
-	if isAwaited && now-progress.startedAt >= gatewayReportTimeout {
+	isOverdue := now-progress.startedAt >= gatewayReportTimeout
+	if isAwaited && isOverdue && !check.FollowsCleanStops {
 		return metadata.UpdateLossCheck{IsLost: true, IsPossible: true}
 	}
-	update.EndsList = len(check.Gateways) > 0 && !isAwaited
+	update.EndsList = len(check.Gateways) > 0 && (!isAwaited || isOverdue)
 	return update
 }

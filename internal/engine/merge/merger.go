@@ -201,7 +201,7 @@ func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant
 }
 
 func (m *Merger) describeCoverage(fence *metadata.Fence) metadata.Coverage {
-	var accounted, uncertain, torn api.NodeSet
+	var accounted, uncertain, torn, cleanlyStopped api.NodeSet
 	reporters := m.listReporters(fence)
 	for node := range reporters.All() {
 		report := m.reports[node]
@@ -210,6 +210,9 @@ func (m *Merger) describeCoverage(fence *metadata.Fence) metadata.Coverage {
 		}
 		if m.isUncertain(node, fence) {
 			uncertain = uncertain.With(node)
+		}
+		if report.FollowsCleanStop {
+			cleanlyStopped = cleanlyStopped.With(node)
 		}
 		hasTornRecord := uncertain.Contains(node) && report.TornEpoch != 0 && report.TornEpoch <= fence.Epoch
 		if hasTornRecord || fence.Predecessors[node].IsBarred {
@@ -221,6 +224,7 @@ func (m *Merger) describeCoverage(fence *metadata.Fence) metadata.Coverage {
 	lost := fence.Replaced &^ unreported
 	return metadata.Coverage{
 		Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn, RollbackLimit: m.state.GetRollbackLimit(),
+		CleanlyStopped: cleanlyStopped & uncertain,
 	}
 }
 

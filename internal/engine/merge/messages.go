@@ -20,6 +20,9 @@ const (
 	KindCopy                   // To a node that must add Frames to its orphan log of Start.Epoch.
 )
 
+// cleanStopFlag is Message.FollowsCleanStop in the first byte. It needs api.ClusterVersion4.
+const cleanStopFlag = 0x80
+
 // Message is a message of the leader of Epoch, or to it.
 type Message struct {
 	Kind        Kind
@@ -36,6 +39,8 @@ type Message struct {
 	CompleteEpoch uint64
 	// TornEpoch, unless 0, is the earliest epoch from which a discarded last append may have held entries.
 	TornEpoch uint64
+	// FollowsCleanStop is that of the sender's metadata.View.
+	FollowsCleanStop bool
 	// InheritedStamps holds the last stamp of each earlier incarnation whose whole log the sender has.
 	InheritedStamps []metadata.Stamp
 	// SetAsideBytes is the size of the files that the sender keeps outside its log and store.
@@ -45,6 +50,9 @@ type Message struct {
 
 func (m *Message) encode() [][]byte {
 	header := wire.AppendUint(wire.AppendUint([]byte{byte(m.Kind)}, m.Epoch), m.Incarnation)
+	if m.FollowsCleanStop {
+		header[0] |= cleanStopFlag
+	}
 	header = wire.AppendUint(wire.AppendPosition(header, m.Start), uint64(len(m.Orphans)))
 	for _, orphan := range m.Orphans {
 		header = wire.AppendPosition(header, orphan)
@@ -68,6 +76,8 @@ func DecodeMessage(payload []byte) (message Message, err error) {
 	message = Message{
 		Kind: Kind(reader.Byte()), Epoch: reader.Uint(), Incarnation: reader.Uint(), Start: reader.Position(),
 	}
+	message.FollowsCleanStop = message.Kind&cleanStopFlag != 0
+	message.Kind &^= cleanStopFlag
 	for range reader.Count(2) {
 		message.Orphans = append(message.Orphans, reader.Position())
 	}

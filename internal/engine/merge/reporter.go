@@ -29,6 +29,7 @@ type Reporter struct {
 // NewReporter returns a Reporter for view's leader.
 func NewReporter(h host.Host, disk storage.Log, view *metadata.View, inheritedStamps []metadata.Stamp) *Reporter {
 	template := Message{Epoch: view.State.Epoch, Incarnation: view.Incarnation, InheritedStamps: inheritedStamps}
+	template.FollowsCleanStop = view.FollowsCleanStop && view.State.GetClusterVersion() >= api.ClusterVersion4
 	return &Reporter{
 		host: h, disk: disk, leader: view.State.Leader, template: template, pendingReads: map[api.Position]bool{},
 	}
@@ -42,6 +43,7 @@ func (r *Reporter) Report(now host.Time, report Message) {
 		report.Kind = KindReport
 		report.Epoch = r.template.Epoch
 		report.Incarnation = r.template.Incarnation
+		report.FollowsCleanStop = r.template.FollowsCleanStop
 		report.InheritedStamps = r.template.InheritedStamps
 		r.host.Send(r.leader, host.ChannelMerge, report.encode()...)
 	}

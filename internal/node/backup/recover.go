@@ -148,7 +148,7 @@ func (r *Recovery) planMerge(fence *metadata.Fence) error {
 	}
 	r.orphans = append(r.orphans, longest)
 	abandoned, awaited := fence.Resolve(metadata.Coverage{Accounted: reported &^ fence.Replaced, Torn: torn})
-	if awaited != 0 || longest.last.Index < highestIndex {
+	if awaited != 0 || longest.last.Index < highestIndex || fence.HasPendingLoss {
 		abandoned = fence.Grants
 	}
 	tables := metadata.ListGrantTables(abandoned)

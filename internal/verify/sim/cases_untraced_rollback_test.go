@@ -314,3 +314,22 @@ func TestWipedLeaderAndRecentImageLeaveAPossibleLoss(t *testing.T) {
 	s.requireValue("events", "k", "")
 	s.requireLossBefore(position, true)
 }
+
+// The leader cannot hand over, so its ASYNC grant is fenced. The gateway of b1 ends in the same shutdown.
+func TestSimultaneousCleanStopsLeaveNoLossRecord(t *testing.T) {
+	s := newScenario(t, threeNodesAndWitness)
+	s.confineLog("a1")
+	s.commitUnsafeWrite("b1", "k", "1")
+	for _, n := range s.nodes {
+		n.stopCleanly()
+	}
+	s.network.removeAllFaults()
+	s.startNodes("b1,c1,w1")
+	s.waitForLeader(2)
+	s.restartUntilLifted("a1")
+	require.Len(t, s.state.LossChecks, 1)
+	s.runFor(10*time.Minute + 5*time.Second)
+	s.requireValue("events", "k", "1")
+	require.Empty(t, s.state.Losses)
+	require.Empty(t, s.state.LossChecks)
+}

@@ -86,11 +86,14 @@ func (c ruleContext) isMetByEveryHalf(rule string) bool {
 	return true
 }
 
-// mayHaveLostDecision reports whether a merge took write, and a loss record of its epoch lists all its tables.
+// mayHaveLostDecision reports whether a merge took write, and a loss record of its epoch lists all its tables and
+// names it as undecided. Before cluster version 4 a record names none.
 func (o *oracle) mayHaveLostDecision(write *loggedWrite) bool {
 	return write.wasMerged && slices.ContainsFunc(o.state.Losses, func(loss metadata.Loss) bool {
 		isUnlisted := func(keyWrite logentry.Write) bool { return !slices.Contains(loss.Tables, keyWrite.Table) }
-		return loss.Epoch == write.version.Epoch && !slices.ContainsFunc(write.entry.Writes, isUnlisted)
+		isNamed := slices.Contains(loss.Undecided.Indexes, write.version.Index) ||
+			(o.config.startsOnPreviousRelease && (loss.IsListed || !loss.IsPossible))
+		return isNamed && loss.Epoch == write.version.Epoch && !slices.ContainsFunc(write.entry.Writes, isUnlisted)
 	})
 }
 

@@ -60,6 +60,8 @@ type node struct {
 	spreadStamps map[uint64]metadata.Stamp
 	// hasTornLog says that the node has ever discarded an invalid last append, or learned of a refuted image of its disk.
 	hasTornLog bool
+	// hasCrashed says that the node has ever had a disk fault, or a process that ended without the stamp of a clean stop.
+	hasCrashed bool
 	// isDeclaredLost and isRemovalRequested say that an operator's command may have taken effect.
 	isDeclaredLost, isRemovalRequested bool
 	// declarationCount counts the declarations of the node's loss that have not been refused.
@@ -117,6 +119,7 @@ func (n *node) start() {
 
 // kill stops the process at once. The store loses what it has not flushed.
 func (n *node) kill() {
+	n.hasCrashed = true
 	if n.isRunning() {
 		n.simulation.tracef("%s: stop", n)
 		n.process.stop()
@@ -131,7 +134,9 @@ func (n *node) stopCleanly() {
 	if p == nil {
 		return
 	}
+	hadCrashed := n.hasCrashed
 	n.kill()
+	n.hasCrashed = hadCrashed || (n.isDataNode() && p.certainAt == 0)
 	n.simulation.countEvent("stopped_cleanly")
 	n.simulation.checkError("stop "+n.name, p.machines.Control.RecordCleanStop())
 }
