@@ -12,3 +12,5 @@ Dropping the address at the removal was rejected: a node that returns at the sam
 **Cost.** None. [F162](bug-f162-readded-after-restart.md) covers a node that starts after the removal.
 
 **Test.** `TestRemovedNameIsAddedAtAnotherAddress`.
+
+[F185](bug-f185-readded-name-after-wipe.md) has replaced this fix.

@@ -11,3 +11,5 @@
 **Cost.** If such a name is added and then moves while this node is down, the node dials the address of the addition until its next start.
 
 **Test.** `TestRemovedNameIsAddedAtAnotherAddress/restarted`.
+
+[F185](bug-f185-readded-name-after-wipe.md) has replaced this fix.

@@ -33,18 +33,20 @@ func TestAdditionBelowAMinimumRuleNeedsConfirmation(t *testing.T) {
 // The other nodes still run with a configuration that lists the first c1.
 func TestRemovedNameIsAddedAtAnotherAddress(t *testing.T) {
 	t.Parallel()
-	t.Run("running", func(t *testing.T) { checkAdditionAtAnotherAddress(t, false) })
-	t.Run("restarted", func(t *testing.T) { checkAdditionAtAnotherAddress(t, true) })
+	for _, variant := range []string{"running", "restarted", "restarted after the addition"} {
+		t.Run(variant, func(t *testing.T) { checkAdditionAtAnotherAddress(t, variant) })
+	}
 }
 
-func checkAdditionAtAnotherAddress(t *testing.T, restartsOthers bool) {
+// In the last variant the other nodes, like wiped ones, have never seen the name without a member.
+func checkAdditionAtAnotherAddress(t *testing.T, variant string) {
 	t.Parallel()
 	nodes := startCluster(configureNodes(t, "a1", "b1", "c1"))
 	connection, added := nodes[0].connectClient(), configureNodes(t, "c1")[0]
 	_, err := connection.RemoveNode(t.Context(), "c1", client.Confirmed)
 	require.NoError(t, err)
 	require.ErrorIs(t, nodes[2].waitForExit(), control.ErrRemoved)
-	if restartsOthers {
+	if variant == "restarted" {
 		stopNodes(nodes[:2]...)
 		startNodes(nodes[:2]...)
 	}
@@ -52,6 +54,12 @@ func checkAdditionAtAnotherAddress(t *testing.T, restartsOthers bool) {
 		_, err := connection.AddNode(t.Context(), added.getDefinition())
 		return err == nil
 	}, testTimeout, pollInterval)
+	if variant == "restarted after the addition" {
+		for _, n := range nodes[:2] {
+			stopNodes(n)
+			startNodes(n)
+		}
+	}
 	added.options.Members = []metadata.Member{nodes[0].member, nodes[1].member, added.member}
 	startNodes(added)
 	added.waitForMetric("quorate_ready", 1)

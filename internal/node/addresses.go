@@ -2,56 +2,41 @@ package node
 
 import (
 	"maps"
-	"sync"
 
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// A member's replicated address never changes. So a name with another one belongs to a node that was added after the
-// first had been removed, and the configuration with which this process started describes the removed one.
+// A member's replicated address never changes. If the configuration with which this process started has another, either
+// the member has moved, or the file describes a removed node whose name was added again. A node cannot always tell
+// which, so it dials both. See journal/bug-f185-readded-name-after-wipe.md.
 
-// memberAddresses holds the replicated peer addresses that this process has seen.
-type memberAddresses struct {
-	mutex sync.Mutex
-	// last holds each name's latest address, and replaced those that supersede the configured ones.
-	last, replaced map[string]string
+// getDialAddresses returns the configured addresses of the other nodes, which are dialled first.
+func (n *node) getDialAddresses() map[string]string {
+	addresses := map[string]string{}
+	for _, member := range n.options.Members {
+		addresses[member.Name] = member.PeerAddress
+	}
+	maps.Copy(addresses, n.options.DialAddresses)
+	delete(addresses, n.self.Name)
+	return addresses
 }
 
-// observeRemovals follows the first observeMembers, with the state on the node's disk. A name that it lists as removed
-// counts as seen, at no address.
-func (a *memberAddresses) observeRemovals(state *metadata.State) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for _, name := range state.RemovedNames {
-		if _, isKnown := a.last[name]; !isKnown && state.FindMember(name) == nil {
-			a.last[name] = ""
+// getFallbackAddress returns "" unless the configured peer address differs, so that no dial address is bypassed otherwise.
+func (n *node) getFallbackAddress(name, replicatedAddress string) string {
+	configured := metadata.Membership{Members: n.options.Members}.FindMember(name)
+	if configured == nil || name == n.self.Name || configured.PeerAddress == replicatedAddress ||
+		n.options.DialAddresses[name] == replicatedAddress {
+		return ""
+	}
+	return replicatedAddress
+}
+
+func (n *node) newCaller() caller {
+	c := caller{name: n.self.Name, tls: n.options.TLS.NewConfig(), fallbackAddresses: map[string]string{}}
+	if membership := n.discovery.membership.Load(); membership != nil {
+		for _, member := range membership.Members {
+			c.fallbackAddresses[member.Name] = n.getFallbackAddress(member.Name, member.PeerAddress)
 		}
 	}
-}
-
-// observeMembers returns the members whose configured addresses are no longer valid.
-func (a *memberAddresses) observeMembers(members, configured []metadata.Member) (replaced []metadata.Member) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.last == nil {
-		a.last, a.replaced = map[string]string{}, map[string]string{}
-	}
-	for _, member := range members {
-		previous, isKnown := a.last[member.Name]
-		a.last[member.Name] = member.PeerAddress
-		// The disk with which this process started may be older than its configuration.
-		listed := metadata.Membership{Members: configured}.FindMember(member.Name)
-		isCurrent := listed != nil && listed.PeerAddress == member.PeerAddress && a.replaced[member.Name] == ""
-		if isKnown && previous != member.PeerAddress && !isCurrent {
-			a.replaced[member.Name] = member.PeerAddress
-			replaced = append(replaced, member)
-		}
-	}
-	return replaced
-}
-
-func (a *memberAddresses) copyReplaced(addresses map[string]string) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	maps.Copy(addresses, a.replaced)
+	return c
 }

@@ -92,7 +92,7 @@ func (n *node) callMember(ctx context.Context, member *metadata.Member, request 
 	if member.Name == n.self.Name {
 		addresses[member.Name] = n.self.PeerAddress
 	}
-	return <-caller{n.self.Name, n.options.TLS.NewConfig()}.callNodes(ctx, addresses, request, probeTimeout)
+	return <-n.newCaller().callNodes(ctx, addresses, request, probeTimeout)
 }
 
 func (n *node) answerDigestCall(request *callRequest) api.ReplicaDigest {

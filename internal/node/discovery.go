@@ -110,6 +110,8 @@ func (d *discovery) isReserved() bool {
 type caller struct {
 	name string
 	tls  *tls.Config
+	// fallbackAddresses holds the results of getFallbackAddress, by name.
+	fallbackAddresses map[string]string
 }
 
 type callResult struct {
@@ -130,7 +132,8 @@ func (c caller) callNodes(
 			result := callResult{name: name}
 			data, err := json.Marshal(request)
 			if err == nil {
-				data, err = transport.Call(ctx, c.tls, c.name, transport.Peer{Name: name, Address: address}, data)
+				target := transport.Peer{Name: name, Address: address}
+				data, err = transport.CallWithFallback(ctx, c.tls, c.name, target, c.fallbackAddresses[name], data)
 			}
 			if result.err = err; err == nil {
 				result.err = json.Unmarshal(data, &result.callResponse)
@@ -147,7 +150,7 @@ func (c caller) callNodes(
 }
 
 func (n *node) probePeers(ctx context.Context) <-chan callResult {
-	return caller{n.self.Name, n.options.TLS.NewConfig()}.callNodes(ctx, n.getDialAddresses(), callRequest{}, probeTimeout)
+	return n.newCaller().callNodes(ctx, n.getDialAddresses(), callRequest{}, probeTimeout)
 }
 
 func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {

@@ -33,7 +33,9 @@ type InitOptions struct {
 	TLS  *tls.Config
 }
 
-func (o *InitOptions) getCaller() caller { return caller{cmp.Or(o.Name, o.Members[0].Name), o.TLS} }
+func (o *InitOptions) getCaller() caller {
+	return caller{name: cmp.Or(o.Name, o.Members[0].Name), tls: o.TLS}
+}
 
 func (o *InitOptions) getPeerAddresses() map[string]string {
 	addresses := map[string]string{}

@@ -89,7 +89,6 @@ func (i *instance) run(ctx context.Context) error {
 	i.hasControl = info != nil
 	var laterMembership *metadata.Membership
 	if info != nil && info.State != nil {
-		n.addresses.observeRemovals(info.State)
 		if laterMembership = n.findLaterMembership(ctx, info.State); ctx.Err() != nil {
 			return nil
 		}

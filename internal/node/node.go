@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -39,7 +38,6 @@ type node struct {
 	transport *transport.Transport
 	metrics   *metrics
 	discovery discovery
-	addresses memberAddresses
 	releases  peerReleases
 	// clientTLS is Options.TLS with a limit on handshakes, which RESP and HTTP share.
 	clientTLS       *tls.Config
@@ -138,21 +136,6 @@ func (n *node) setMembership(membership metadata.Membership) {
 	for i, member := range membership.Members {
 		peers[i] = transport.Peer{ID: member.ID, Name: member.Name, Address: member.PeerAddress}
 	}
-	for _, member := range n.addresses.observeMembers(membership.Members, n.options.Members) {
-		n.transport.RemoveDialAddress(member.Name)
-	}
 	n.transport.SetPeers(membership.ClusterID, peers)
 	n.discovery.membership.Store(&membership)
-}
-
-// getDialAddresses prefers the configured addresses to the replicated ones, so that a node can move.
-func (n *node) getDialAddresses() map[string]string {
-	addresses := map[string]string{}
-	for _, member := range n.options.Members {
-		addresses[member.Name] = member.PeerAddress
-	}
-	maps.Copy(addresses, n.options.DialAddresses)
-	n.addresses.copyReplaced(addresses)
-	delete(addresses, n.self.Name)
-	return addresses
 }

@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -39,7 +38,9 @@ type Config struct {
 	Settings string
 	// DialAddresses overrides the addresses of peers, by name.
 	DialAddresses map[string]string
-	Receive       Receiver
+	// GetFallbackAddress, if set, takes a Peer's Name and Address, and returns a second address to dial, or "".
+	GetFallbackAddress func(name, address string) string
+	Receive            Receiver
 	// FlushReceived, if set, follows one or more calls of Receive, before their goroutine waits for more input.
 	FlushReceived func(channel host.Channel)
 	// OnProgress, if set, is called about every progressInterval while the bytes of one message keep arriving.
@@ -139,14 +140,6 @@ func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 	}
 }
 
-// RemoveDialAddress makes later links to the node called name use its Peer.Address.
-func (t *Transport) RemoveDialAddress(name string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.config.DialAddresses = maps.Clone(t.config.DialAddresses)
-	delete(t.config.DialAddresses, name)
-}
-
 // admitPeer records peer unless its ID belongs to another node. The caller holds t.mutex.
 func (t *Transport) admitPeer(peer Peer) error {
 	known, found := t.peers[peer.ID]
@@ -186,6 +179,9 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 			address: cmp.Or(t.config.DialAddresses[peer.Name], peer.Address), tls: t.config.TLS, onRelease: t.config.OnRelease,
 			hello: hello{ClusterID: t.clusterID, Settings: t.config.Settings, From: t.self, To: peer.Name, Channel: channel},
 		},
+	}
+	if t.config.GetFallbackAddress != nil {
+		l.dialer.fallbackAddress = t.config.GetFallbackAddress(peer.Name, peer.Address)
 	}
 	l.ctx, l.cancel = context.WithCancel(t.ctx)
 	if to == t.self.ID {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -232,5 +233,27 @@ func BenchmarkRoundTrip(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+func TestFallbackAddressServesIfTheFirstIsClosedSilentOrOfAnotherNode(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, silent.Close()) }()
+	other := startNode(t, Peer{ID: 2, Name: "c"}, Config{})
+	stopped := startNode(t, Peer{ID: 3, Name: "d"}, Config{})
+	stopped.Close()
+	for _, address := range []string{stopped.peer.Address, silent.Addr().String(), other.peer.Address} {
+		b := startNode(t, Peer{ID: 1, Name: "b"}, Config{})
+		a := startNode(t, Peer{ID: 0, Name: "a"}, Config{
+			DialAddresses:      map[string]string{"b": address},
+			GetFallbackAddress: func(_, replicatedAddress string) string { return replicatedAddress },
+		})
+		joinNodes(a, b)
+		a.Send(b.peer.ID, host.ChannelControl, []byte("message"))
+		require.Equal(t, "message", string(b.receiveMessage(t).payload))
+		response, err := CallWithFallback(t.Context(), nil, "a", Peer{Name: "b", Address: address}, b.peer.Address, []byte("?"))
+		require.NoError(t, err)
+		require.Equal(t, "a:?", string(response))
 	}
 }
