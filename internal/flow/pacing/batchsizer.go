@@ -36,11 +36,8 @@ func (s *BatchSizer) GetLimit() int { return cmp.Or(s.limitBytes, initialBatchBy
 // RecordBatch takes the size of a batch, and the duration until a majority had it. The returned pause leaves the links
 // to the clients for as long as the batch has occupied them.
 func (s *BatchSizer) RecordBatch(byteCount int, duration time.Duration) (pause time.Duration) {
-	if delayed := s.delayed; delayed.duration != 0 {
-		// The smallest batch causes no queue, so its duration belongs to the path or to the clients.
-		s.baseDuration, s.delayed = max(duration, 1), batch{}
-		s.limitBytes = computeLimit(delayed.byteCount, delayed.duration-duration)
-		return 0
+	if s.delayed.duration != 0 {
+		return min(s.measureBase(batch{byteCount, duration}), maxBatchPause)
 	}
 	if s.baseDuration == 0 || duration < s.baseDuration {
 		s.baseDuration = max(duration, 1)
@@ -52,6 +49,24 @@ func (s *BatchSizer) RecordBatch(byteCount int, duration time.Duration) (pause t
 	}
 	s.delayed, s.limitBytes = batch{byteCount, duration}, minBatchBytes
 	return min(delay, maxBatchPause)
+}
+
+// measureBase compares the delayed batch with the smallest one, and returns the latter's own time on the links. That
+// counts if its one row is large.
+func (s *BatchSizer) measureBase(smallest batch) (delay time.Duration) {
+	delayed := s.delayed
+	s.delayed = batch{}
+	switch extraBytes := delayed.byteCount - smallest.byteCount; {
+	case extraBytes > smallest.byteCount/2:
+		extraDuration := max(delayed.duration-smallest.duration, 0)
+		delay = min(extraDuration*time.Duration(smallest.byteCount)/time.Duration(extraBytes), smallest.duration)
+	case smallest.byteCount > initialBatchBytes:
+		s.limitBytes = 2 * smallest.byteCount // Two batches of one size do not tell the links from the path.
+		return max(smallest.duration-s.baseDuration, 0)
+	}
+	s.baseDuration = max(smallest.duration-delay, 1)
+	s.limitBytes = computeLimit(delayed.byteCount, delayed.duration-s.baseDuration)
+	return delay
 }
 
 func computeLimit(byteCount int, delay time.Duration) int {

@@ -7,6 +7,29 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// runLargeRows returns the share of the time in which the batches occupy the link, and their largest size.
+func runLargeRows(sizer *BatchSizer, roundTrip, rowDuration time.Duration) (share float64, maxRowCount int) {
+	const rowBytes = 100_000
+	var busyDuration, totalDuration time.Duration
+	for range 100 {
+		rowCount := min((sizer.GetLimit()+rowBytes-1)/rowBytes, 20)
+		transferDuration := time.Duration(rowCount) * rowDuration
+		pause := sizer.RecordBatch(rowCount*rowBytes, roundTrip+transferDuration)
+		busyDuration, totalDuration = busyDuration+transferDuration, totalDuration+transferDuration+pause
+		maxRowCount = max(maxRowCount, rowCount)
+	}
+	return float64(busyDuration) / float64(totalDuration), maxRowCount
+}
+
+func TestLargeRowsTakeHalfOfALinkAndKeepUpWithALongerPath(t *testing.T) {
+	var sizer BatchSizer
+	share, maxRowCount := runLargeRows(&sizer, time.Millisecond, 200*time.Millisecond)
+	require.Less(t, share, 0.55)
+	require.Equal(t, 2, maxRowCount)
+	_, maxRowCount = runLargeRows(&sizer, 300*time.Millisecond, time.Millisecond)
+	require.Equal(t, 20, maxRowCount)
+}
+
 func TestBatchSizeFollowsTheBandwidthAtAnyRoundTrip(t *testing.T) {
 	var sizer BatchSizer
 	for _, roundTripMillis := range []time.Duration{1, 300, 1, 100, 1000, 1} {
@@ -17,12 +40,12 @@ func TestBatchSizeFollowsTheBandwidthAtAnyRoundTrip(t *testing.T) {
 				byteCount := sizer.GetLimit()
 				transferDuration := time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
 				sizer.RecordBatch(byteCount, roundTrip+transferDuration)
-				if index >= 40 && byteCount != minBatchBytes {
+				if index >= 20 && byteCount != minBatchBytes {
 					require.InEpsilon(t, targetBatchDelay, transferDuration, 0.25, "%v, %v bytes/s", roundTrip, bytesPerSecond)
 					sizedCount++
 				}
 			}
-			require.GreaterOrEqual(t, sizedCount, 10, "at most every second batch measures the path")
+			require.GreaterOrEqual(t, sizedCount, 20, "at most every second batch measures the path")
 		}
 	}
 	sizer.RecordFailure()

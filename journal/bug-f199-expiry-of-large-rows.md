@@ -1,0 +1,14 @@
+# F199: a mass expiry of large rows took most of a slow link
+
+**Found by** a model-written test of the fix of [F146](bug-f146-expiry-credit-fills-link.md). 0.3.0 has it as [F57](bug-f57-internal-writes-on-slow-links.md).
+
+**How it showed.** On links of 2 MB/s, beside 0.6 MB/s of writes, the expiry of rows of 200 KB made about 4% of those writes fail, and that of rows of 400 KB 12%.
+
+**Cause.** The smallest batch measured the path, but it holds at least one row. That row's transfer counted as the path, and earned no pause.
+
+**Fix.** The sizes and durations of the delayed and the smallest batch give the link's rate, and the base excludes the smallest one's own transfer. If both were one large row, a batch of two follows.
+
+**Still open.** In one run each, no write failed with 200 KB, but 9% did with 400 KB. Two such rows take that link 800 ms, and the pause is at most 500 ms ([F163](bug-f163-expiry-pauses-after-outage.md)).
+A delete carries its row's value for the change feed, so it cannot be smaller than the row.
+
+**Tests.** `TestLargeRowsTakeHalfOfALinkAndKeepUpWithALongerPath`. The expected failure is `TestKnownBugF199…` in `internal/flow/pacing`.
