@@ -22,7 +22,11 @@ import (
 	"github.com/tervola/quorate/internal/node/datadir"
 )
 
-const waitingScope = "ALL CLUSTER ABORT ON (timeout=60s)"
+const (
+	waitingScope = "ALL CLUSTER ABORT ON (timeout=60s)"
+	// waitingMajority is for a write that depends on one under waitingScope, and must wait as long.
+	waitingMajority = "MAJORITY CLUSTER ABORT ON (timeout=60s)"
+)
 
 // suspendingCluster has one stopped node, so a write under waitingScope is suspended until that node starts.
 type suspendingCluster struct {
@@ -121,7 +125,7 @@ func TestRestoreReportsSuspendedWritesAsLost(t *testing.T) {
 
 	first, firstReplies := c.suspendWrite("first", waitingScope, "PUT", "bookings", "k", "5")
 	between := c.waitForApply()
-	dependent, dependentReplies := c.suspendWrite("dependent", "majority", "ADD", "bookings", "k", "1")
+	dependent, dependentReplies := c.suspendWrite("dependent", waitingMajority, "ADD", "bookings", "k", "1")
 	later := c.waitForApply()
 	directory, _ := c.replica.createBackup()
 	startNodes(c.stopped)
@@ -191,7 +195,7 @@ func TestRecoveryFollowsTheDecisionOnASuspendedWrite(t *testing.T) {
 	aborted, _ := c.suspendWrite("aborted", waitingScope, "PUT", "bookings", "aborted", "v")
 	c.leader.requireSuccess("CANCEL", "aborted")
 	first, _ := c.suspendWrite("first", waitingScope, "PUT", "bookings", "k", "5")
-	dependent, _ := c.suspendWrite("dependent", "majority", "ADD", "bookings", "k", "1")
+	dependent, _ := c.suspendWrite("dependent", waitingMajority, "ADD", "bookings", "k", "1")
 	stopNodes(c.replica)
 
 	recovery, err := backup.OpenRecovery([]string{c.replica.options.DataDirectory})
