@@ -12,13 +12,14 @@ import (
 
 const slowMajority = "MAJORITY CLUSTER ABORT ON (timeout=10s)"
 
-// requireNotAppliedAfterRestart restarts the leader a1, and checks that the last logged write stays without effect.
-func (s *scenario) requireNotAppliedAfterRestart() {
+// requireNotAppliedAfterRestart restarts the leader a1, and checks that the last logged write stays without effect
+// under successor.
+func (s *scenario) requireNotAppliedAfterRestart(successor string) {
 	s.t.Helper()
 	write := s.oracle.writeList[len(s.oracle.writeList)-1]
 	s.killNodes("a1")
 	s.startNodes("a1")
-	require.Equal(s.t, "a1", s.waitForElection(2))
+	require.Equal(s.t, successor, s.waitForElection(2))
 	s.runFor(4 * time.Second)
 	require.False(s.t, write.isEffective())
 }
@@ -42,13 +43,26 @@ func TestRemovalDoesNotCommitMajorityWriteOnHalfOfTheNodes(t *testing.T) {
 			s.findNode(test.removed).isRemovalRequested = true
 			s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: test.removed}, nil)
 			s.runFor(test.delay)
-			s.requireNotAppliedAfterRestart()
+			s.requireNotAppliedAfterRestart("a1")
 		})
 	}
 }
 
 // a1 and the added a4 are half of four nodes, and no majority of three.
 func TestAdditionDoesNotCommitMajorityWriteOnHalfOfTheNodes(t *testing.T) {
+	// The first sufficient set of seal reports decides the election, so the delayed nodes determine the successor.
+	for successor, delays := range map[string]map[string]time.Duration{
+		"a1": {"a2,a3": 10 * time.Millisecond},
+		"a2": {"a1,a4": 10 * time.Millisecond},
+		"a4": {"a2,a3": 5 * time.Millisecond, "a1": 20 * time.Millisecond},
+	} {
+		t.Run(successor, func(t *testing.T) {
+			forEachSeed(t, func(t *testing.T) { addNodeBesideUnreplicatedWrite(t, successor, delays) })
+		})
+	}
+}
+
+func addNodeBesideUnreplicatedWrite(t *testing.T, successor string, delays map[string]time.Duration) {
 	s := newScenario(t, topology{1, 3, true})
 	s.blockDelivery("a2", host.ChannelReplication)
 	s.blockDelivery("a3", host.ChannelReplication)
@@ -56,7 +70,11 @@ func TestAdditionDoesNotCommitMajorityWriteOnHalfOfTheNodes(t *testing.T) {
 	s.proposeOn(s.findNode("a1"), metadata.Command{AddMember: &metadata.Member{Name: "a4", Group: "a"}}, nil)
 	s.requireCondition(func() bool { return s.state.GetTopology().GetNodes().Count() == 4 })
 	s.runFor(2 * time.Second)
-	s.requireNotAppliedAfterRestart()
+	for names, delay := range delays {
+		senders := newNodeSet(s.getNodes(names)...)
+		s.network.addFault(&linkFault{matches: matchOneWay(senders, ^senders), delay: delay})
+	}
+	s.requireNotAppliedAfterRestart(successor)
 	var result error
 	s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: "a3"}, func(err error) { result = err })
 	s.runFor(4 * time.Second)
