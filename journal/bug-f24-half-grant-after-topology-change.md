@@ -21,3 +21,4 @@ After two changes even a majority can miss a step that names a group. A removal 
 
 **Tests.** `TestRemovalDoesNotCommitMajorityWriteOnHalfOfTheNodes`, `TestAdditionDoesNotCommitMajorityWriteOnHalfOfTheNodes` and `TestRemovalBesideAnAbsentNodeKeepsServing` in the simulator. Its floor checker now
 examines the holders of every such write.
+The test of an addition first required that a1 is elected again, which 6 of 32 seeds did not do: the first sufficient seal reports decide. It now forces a1, a4 and a2 in turn, and passes on 60 seeds each.

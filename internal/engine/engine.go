@@ -178,7 +178,7 @@ func (e *Engine) Advance() (deadline host.Time) {
 	}
 	e.updateRole(now)
 	if e.log.GetWriteDuration(now) > e.config.Options.StalledDiskTimeout {
-		e.unfitUntil = max(e.unfitUntil, now+unfitDuration)
+		e.unfitUntil = now + unfitDuration
 		if e.leader != nil {
 			e.resign("stalled_disk", api.NoNode)
 		}

@@ -80,8 +80,7 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 	case !(successors & view.State.GetTopology().GetNodes()).Contains(member.ID):
 		return api.Errorf(api.CodeRefused, "node %q is unreachable or has not caught up", name)
 	case member.ID == view.Self:
-	case !l.replicas.GetLive().Contains(member.ID) &&
-		l.replicas.EstimateBacklogSeconds(member.ID) > maxBacklogDuration.Seconds():
+	case l.hasExcessiveBacklog(member.ID):
 		return api.Errorf(api.CodeRefused, "node %q needs over %v for its backlog; reduce the writes, and try again",
 			name, maxBacklogDuration)
 	case !l.grants.AreCoveredBy(successors):
@@ -92,6 +91,14 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 		l.beginBacklogWait(now, member.ID)
 	}
 	return nil
+}
+
+// hasExcessiveBacklog reports whether node needs over maxBacklogDuration even at the delivery rate of all replicas.
+// Its own rate is only its present share of a full link, and rises once writes are refused and peers can feed it.
+func (l *leader) hasExcessiveBacklog(node api.NodeID) bool {
+	limit := maxBacklogDuration.Seconds()
+	return !l.replicas.GetLive().Contains(node) && l.replicas.EstimateBacklogSeconds(node) > limit &&
+		float64(l.replicas.GetBacklogBytes(node)) > limit*l.progress.GetThroughput().DeliveryRate
 }
 
 func (l *leader) hasShortBacklog(node api.NodeID) bool {
@@ -130,7 +137,6 @@ func (l *leader) resignIfDue(now host.Time) {
 	}
 	l.advanceBacklogWait(now)
 	l.handOverIfMisplaced(now)
-	l.handOverIfSaturated(now)
 	if now-l.leaseHeldAt > leaseLossTimeout {
 		l.engine.resign("lease_lost", api.NoNode)
 	} else if l.handover != nil && l.advanceHandover(now) {

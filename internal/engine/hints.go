@@ -17,9 +17,6 @@ const (
 )
 
 func (e *Engine) receiveHintMessage(from api.NodeID, payload []byte) error {
-	if forward.IsLinkProbe(payload) {
-		return e.receiveLinkProbe(from, payload)
-	}
 	if forward.IsHintQuery(payload) {
 		query, err := forward.DecodeHintQuery(payload)
 		if err == nil {

@@ -36,8 +36,6 @@ type Options struct {
 	MaxReadLoad float64
 	// StalledDiskTimeout is how long one log write may take before the leader resigns.
 	StalledDiskTimeout time.Duration
-	// HandsOverWhenSaturated makes a leader whose link keeps every replica behind hand over to a node with a faster one.
-	HandsOverWhenSaturated bool
 	// TrustClocks answers default reads and accepts writes under a table grant on the lease alone, and STALE reads by
 	// the node's own clock. That saves them a network round trip. It is off because a node whose clocks stop during a
 	// pause then uses outdated rows. Turn it on only where no hypervisor can pause a machine. See journal/clocks.md.
@@ -64,7 +62,5 @@ func DefaultOptions() Options {
 		SpareRate:            overload.DefaultSpareRate,
 		MaxReadLoad:          2,
 		StalledDiskTimeout:   2 * time.Second,
-
-		HandsOverWhenSaturated: true,
 	}
 }

@@ -38,7 +38,6 @@ type placement struct {
 	throttledSince host.Time
 	// fasterStores is metadata.LogReport.FasterStores.
 	fasterStores api.NodeSet
-	link         linkProbe
 	// backlogWait is nil unless a handover waits for a lagging successor.
 	backlogWait *backlogWait
 }

@@ -93,10 +93,14 @@ func (t *Tracker) GetLastConfirm(node api.NodeID) (confirmedAt host.Time, lag ti
 	return t.replicas[node].confirmedAt, t.replicas[node].confirmedLag
 }
 
+// GetBacklogBytes returns the size of the entries that node has not confirmed.
+func (t *Tracker) GetBacklogBytes(node api.NodeID) int64 {
+	return t.history.totalBytes - t.replicas[node].oldest.totalBytes
+}
+
 // EstimateBacklogSeconds returns how long node needs for the unconfirmed bytes at its recent rate.
 func (t *Tracker) EstimateBacklogSeconds(node api.NodeID) float64 {
-	r := &t.replicas[node]
-	return float64(t.history.totalBytes-r.oldest.totalBytes) / max(r.confirmRate.bytesPerSecond, 1)
+	return float64(t.GetBacklogBytes(node)) / max(t.replicas[node].confirmRate.bytesPerSecond, 1)
 }
 
 // DescribeNode returns the lag and the rate of node as text.

@@ -199,7 +199,7 @@ func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration,
 	case lag <= 3*r.WriteDuration:
 		cause = fmt.Sprintf("its disk takes %v for a write", r.WriteDuration.Round(time.Millisecond))
 	case isLinkLimited:
-		cause = "waiting for the saturated link of the leader " + p.state.GetNodeName(p.state.Leader)
+		cause = "probably waiting for the link or the CPU of the leader " + p.state.GetNodeName(p.state.Leader)
 		timeLeft = estimateTimeLeft(now-first.at, first.remainingCount, r.countRemaining(p.log))
 	case receiveRate > appendRate:
 		cause = "catching up from " + source

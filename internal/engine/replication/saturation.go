@@ -48,6 +48,7 @@ func (p *Progress) GetThroughput() Throughput { return p.throughput.Throughput }
 
 // SelectLinkLimited returns the replicas that wait for the leader's link, or no node if that is not the limit. A peer
 // can feed any replica, so it is the limit if every one lags, and at least two of them have no cause of their own.
+// A leader that lacks the CPU to send its log has the same lags.
 func (p *Progress) SelectLinkLimited(now host.Time) (nodes api.NodeSet) {
 	for node := range p.nodes.Without(p.state.Leader).All() {
 		r := &p.replicas[node]
@@ -75,7 +76,7 @@ func (p *Progress) explainSaturation(now host.Time, limited api.NodeSet) string 
 		return ""
 	}
 	lowestLag := findLowest(limited, func(node api.NodeID) time.Duration { return p.states.GetLag(now, node) })
-	return fmt.Sprintf("its link is saturated: every replica lags by %v or more, while it delivers %.2f MB/s to all "+
-		"of them and appends %.2f MB/s", lowestLag.Round(time.Millisecond), p.throughput.DeliveryRate/1e6,
-		p.throughput.AppendRate/1e6)
+	return fmt.Sprintf("its link or its CPU is probably saturated: every replica lags by %v or more, while it delivers "+
+		"%.2f MB/s to all of them and appends %.2f MB/s", lowestLag.Round(time.Millisecond),
+		p.throughput.DeliveryRate/1e6, p.throughput.AppendRate/1e6)
 }

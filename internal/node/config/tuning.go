@@ -139,7 +139,6 @@ func (t *Tuning) GetControlOptions() control.Options {
 // GetEngineOptions returns the engine's defaults with these settings applied.
 func (t *Tuning) GetEngineOptions() engine.Options {
 	options := engine.DefaultOptions()
-	options.HandsOverWhenSaturated = t.AutoHandover
 	options.Replication.RetainBytes = int64(t.LogRetention)
 	options.Replication.FanOut = t.FanOut
 	options.Replication.SeparatesGroups = t.Relay

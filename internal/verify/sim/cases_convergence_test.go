@@ -315,6 +315,10 @@ func TestBurstOnEqualLinksStopsNoRequest(t *testing.T) {
 }
 
 func TestSwitchoverLeavesASaturatedLeader(t *testing.T) {
+	forEachSeed(t, switchOverFromSaturatedLeader, 12, 21)
+}
+
+func switchOverFromSaturatedLeader(t *testing.T) {
 	s := startLoadScenario(t, newLoadConfig(threeByThree), "a2", "async")
 	s.saturateLeader()
 	s.runFor(3 * time.Second)

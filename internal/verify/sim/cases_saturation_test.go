@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,29 +19,24 @@ func startSaturationScenario(t *testing.T, members topology, scopeName string) *
 	return s
 }
 
-func TestLeaderHandsOverFromASaturatedLink(t *testing.T) {
-	for scopeName, topologies := range map[string][]topology{
-		"majority": {threeNodes, threeByThree}, "async": {threeNodes},
-	} {
-		for _, members := range topologies {
-			for _, delaysHeartbeats := range []bool{false, true} {
-				t.Run(fmt.Sprint(members, scopeName, delaysHeartbeats), func(t *testing.T) {
-					s := startSaturationScenario(t, members, scopeName)
-					if delaysHeartbeats {
-						s.saturateLeader()
-					} else {
-						s.network.limitUplink(s.findLeader(), 0.8*writeRate)
-					}
-					start := s.now
-					require.True(t, s.waitUntil(15*time.Second, func() bool { return s.state.Epoch > 1 }))
-					t.Logf("handed over after %v", s.now-start)
-					require.Contains(t, []string{"a2", "a3"}, s.waitForElection(2))
-					s.requireConvergence()
-					require.EqualValues(t, 2, s.state.Epoch)
-				})
-			}
-		}
+// This expected failure asserts the remainder in journal/bug-f59-saturated-leader.md.
+// Correct: a1 hands over, because the other nodes' links are fast enough.
+func TestKnownBugF59LeaderStaysOnASaturatedLink(t *testing.T) {
+	for _, scopeName := range []string{"majority", "async"} {
+		t.Run(scopeName, func(t *testing.T) {
+			s := startSaturationScenario(t, threeNodes, scopeName)
+			s.network.limitUplink(s.findLeader(), 0.8*writeRate)
+			s.runFor(15 * time.Second)
+			require.EqualValues(t, 1, s.state.Epoch)
+			require.Contains(t, s.findDivergence(nil), "waiting for the link or the CPU of the leader a1")
+		})
 	}
+}
+
+// isEveryReplicaLagging reports whether the leader's status has no streaming replica.
+func (s *loadScenario) isEveryReplicaLagging() bool {
+	replicas := s.findLeader().process.engine.GetLeaderStatus().Replicas
+	return !slices.ContainsFunc(replicas, func(status api.ReplicaStatus) bool { return status.State == "streaming" })
 }
 
 func TestLeaderStaysUnlessItsOwnLinkIsTheLimit(t *testing.T) {
@@ -56,7 +51,9 @@ func TestLeaderStaysUnlessItsOwnLinkIsTheLimit(t *testing.T) {
 		"equal links, nearly full": limitUplinks(0.9),
 		"equal links, overloaded":  limitUplinks(0.2),
 		"slow replicas' links": func(s *loadScenario) {
-			s.limitLinks(s.listMembers(func(n *node) bool { return n != s.findLeader() }), 0.8)
+			for _, n := range s.listReplicas() {
+				s.network.limitBandwidth(n, 0.8*writeRate) // A limit on the gateway's uplink would lower the write rate.
+			}
 		},
 		"late log on a fast link": func(s *loadScenario) {
 			leader := newNodeSet(s.findLeader())
@@ -66,14 +63,49 @@ func TestLeaderStaysUnlessItsOwnLinkIsTheLimit(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSaturationScenario(t, threeByThree, "async")
-			injectFault(s)
-			s.runFor(30 * time.Second)
-			require.EqualValues(t, 1, s.state.Epoch)
-			require.Positive(t, s.eventCounts["link_probe_started"])
-			require.LessOrEqual(t, s.eventCounts["link_probe_started"], 4)
+			forEachSeed(t, func(t *testing.T) {
+				s := startSaturationScenario(t, threeByThree, "async")
+				injectFault(s)
+				var hasLagged bool
+				for range 300 {
+					s.runFor(100 * time.Millisecond)
+					require.EqualValues(t, 1, s.state.Epoch)
+					hasLagged = hasLagged || s.isEveryReplicaLagging()
+				}
+				require.True(t, hasLagged)
+			})
 		})
 	}
+}
+
+// Replies to routers fill the link of whichever node leads, and leave the log a small share. Every other link is idle.
+func TestRepliesOnEqualLinksCauseNoHandover(t *testing.T) {
+	const connectionCount, firstChannel = 16, host.Channel(100)
+	forEachSeed(t, func(t *testing.T) {
+		s := startSaturationScenario(t, threeNodes, "majority")
+		for _, n := range s.listMembers((*node).isDataNode) {
+			s.network.limitUplink(n, 6*writeRate)
+		}
+		reply := make([]byte, loadValueBytes)
+		s.dropMessages(func(m *message) bool {
+			if m.channel < firstChannel {
+				return false
+			}
+			s.schedule(0, func() {
+				if !s.isStopped {
+					s.network.send(m) // The connection's next reply.
+				}
+			})
+			return true
+		})
+		for index := range host.Channel(connectionCount) {
+			s.network.send(&message{
+				sender: s.findLeader().process, receiver: s.findNode("a2"), channel: firstChannel + index, payload: reply,
+			})
+		}
+		s.runFor(10 * time.Second)
+		require.EqualValues(t, 1, s.state.Epoch)
+	})
 }
 
 func TestStatusNamesTheSaturatedLinkOfTheLeader(t *testing.T) {
@@ -81,9 +113,9 @@ func TestStatusNamesTheSaturatedLinkOfTheLeader(t *testing.T) {
 	s.saturateLeader()
 	s.runFor(5 * time.Second)
 	for _, status := range s.findLeader().process.engine.GetLeaderStatus().Replicas {
-		expected := "^waiting for the saturated link of the leader a1: lag"
+		expected := "^probably waiting for the link or the CPU of the leader a1: lag"
 		if status.Name == "a1" {
-			expected = "^its link is saturated: every replica lags"
+			expected = "^its link or its CPU is probably saturated: every replica lags"
 		}
 		require.Regexp(t, expected, status.Detail)
 	}
@@ -127,13 +159,11 @@ func TestSwitchoverIsCancelledIfTheLaggingSuccessorFails(t *testing.T) {
 	require.EqualValues(t, 1, s.state.Epoch)
 }
 
-// This expected failure asserts the remainder in journal/bug-f59-saturated-leader.md. The backlog outgrows the limit of
-// an automatic handover before the probe has ended, and ASYNC writes keep it growing.
-// Correct: a1 hands over without refusing writes for long.
-func TestKnownBugF59LeaderStaysWhileAsyncWritesKeepTheBacklogLong(t *testing.T) {
-	s := startSaturationScenario(t, threeByThree, "async")
-	s.saturateLeader()
-	s.runFor(10 * time.Second)
-	require.Positive(t, s.eventCounts["link_probe_started"])
-	require.EqualValues(t, 1, s.state.Epoch)
+func TestSwitchoverIsRefusedForAnExcessiveBacklog(t *testing.T) {
+	s := startLoadScenario(t, newLoadConfig(threeNodes), "a2", "async")
+	s.network.limitUplink(s.findLeader(), 0.2*writeRate)
+	s.runFor(8 * time.Second)
+	switchover := s.startCall("a1", api.Request{Kind: api.KindSwitchover, Key: []byte("a3")})
+	s.requireError(api.CodeRefused, switchover)
+	require.ErrorContains(t, switchover.Response.Error, `node "a3" needs over 10s for its backlog`)
 }

@@ -109,11 +109,9 @@ func (p *process) openDataPlane() (err error) {
 	if p.simulation.config.recordsTelemetry {
 		p.telemetry = new(telemetry.Recorder)
 	}
-	options := p.simulation.config.engine
-	options.HandsOverWhenSaturated = p.simulation.config.control.HandsOverWhenSlow // The server has one setting for both.
 	p.engine, err = p.machines.OpenEngine(p.engineHost, engine.Config{
 		Link: observedLink{p.machines.Control, p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
-		Options: options, Telemetry: p.telemetry,
+		Options: p.simulation.config.engine, Telemetry: p.telemetry,
 	})
 	p.machines.ConnectViews(p.gatewayHost, p.setEngineView, p.gateway.SetView)
 	p.admission.Gateway = p.gateway
