@@ -29,6 +29,10 @@ type leasedSnapshot struct {
 	// intentKeys is immutable. rows holds the values of those intents.
 	intentKeys *btree.BTreeG[intentKey]
 	expiresAt  int64
+	// clockLeadMillis is how far id.UnixMillis, the upper bound of the time, was ahead of the snapshot's frame.
+	clockLeadMillis int64
+	// evictableAt is expiresAt without clockLeadMillis. It only orders the evictions beyond maxLeasedSnapshots.
+	evictableAt int64
 
 	// mutex is held for reading during each use of rows, and for writing to close it.
 	mutex sync.RWMutex

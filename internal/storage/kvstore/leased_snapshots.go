@@ -12,13 +12,14 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// maxLeasedSnapshots exceeds what one leader allows. It bounds the sum of the snapshots of successive leaders.
+// maxLeasedSnapshots exceeds what one leader allows. It bounds the sum of the snapshots of successive leaders,
+// and those whose leases a fast clock has lengthened.
 const maxLeasedSnapshots = 8192
 
 // leasedSnapshots holds the snapshots of logentry.KindSnapshot entries, until the time of the applied log passes their
 // leases. They are not stored, so a restart keeps only those whose entries it replays. See journal/snapshots.md.
 type leasedSnapshots struct {
-	// mutex also guards leasedSnapshot.expiresAt.
+	// mutex also guards leasedSnapshot.expiresAt and evictableAt.
 	mutex sync.RWMutex
 	byID  map[api.SnapshotID]*leasedSnapshot
 	// byExpiry has the same elements.
@@ -39,19 +40,29 @@ func (l *leasedSnapshots) reset() {
 }
 
 // extendLease adds snapshot if it is new. It requires mutex.
-func (l *leasedSnapshots) extendLease(snapshot *leasedSnapshot, expiresAt int64) {
+func (l *leasedSnapshots) extendLease(snapshot *leasedSnapshot, expiresAt, frameMillis int64) {
+	evictableAt := expiresAt - snapshot.clockLeadMillis
+	if evictableAt <= frameMillis { // The clock was corrected before this renewal.
+		evictableAt = expiresAt
+	}
+	snapshot.evictableAt = max(snapshot.evictableAt, evictableAt)
 	l.byExpiry.Delete(snapshot)
 	snapshot.expiresAt = max(snapshot.expiresAt, expiresAt)
 	l.byExpiry.Set(snapshot)
 	l.byID[snapshot.id] = snapshot
 }
 
-// removeExpired also removes the snapshots beyond maxLeasedSnapshots that would expire first. It requires mutex.
+// removeExpired also removes the snapshots beyond maxLeasedSnapshots with the lowest evictableAt. It requires mutex.
 func (l *leasedSnapshots) removeExpired(unixMillis int64) (removed []*leasedSnapshot) {
 	for l.byExpiry.Len() > 0 {
 		first, _ := l.byExpiry.Min()
-		if first.expiresAt > unixMillis && l.byExpiry.Len() <= maxLeasedSnapshots {
-			break
+		if first.expiresAt > unixMillis {
+			if l.byExpiry.Len() <= maxLeasedSnapshots {
+				break
+			}
+			first = slices.MinFunc(l.byExpiry.Items(), func(left, right *leasedSnapshot) int {
+				return cmp.Compare(left.evictableAt, right.evictableAt)
+			})
 		}
 		l.byExpiry.Delete(first)
 		delete(l.byID, first.id)
@@ -139,11 +150,12 @@ func (a *applier) applyLeases(logged *logentry.Snapshots) error {
 			}
 			snapshot = &leasedSnapshot{
 				id: lease.ID, rows: rows, catalog: a.catalog, incompleteTables: logged.IncompleteTables,
-				intentKeys: a.store.intents.copyKeys(),
+				intentKeys:      a.store.intents.copyKeys(),
+				clockLeadMillis: max(lease.ID.UnixMillis-a.progress.frameMillis, 0),
 			}
 		}
 		if snapshot != nil {
-			leased.extendLease(snapshot, lease.ExpiresAt)
+			leased.extendLease(snapshot, lease.ExpiresAt, a.progress.frameMillis)
 		}
 	}
 	return nil

@@ -227,6 +227,24 @@ func TestSnapshotCountIsBounded(t *testing.T) {
 	require.NotNil(t, f.FindSnapshot(longest, 0))
 }
 
+func TestSnapshotsOfAFastClockAreEvictedBeforeLiveOnes(t *testing.T) {
+	const ttlMillis, leadMillis = 60_000, 3_600_000
+	f := openFixture(&fixture{t: t, memoryDisk: NewMemoryDisk()})
+	live := []api.SnapshotID{f.takeSnapshot(0, 10*ttlMillis)}
+	var fastIDs []api.SnapshotID
+	for range maxLeasedSnapshots - 1 {
+		id := api.SnapshotID{Position: f.getNextPosition(), UnixMillis: leadMillis}
+		f.applyLease(id, 0, leadMillis+ttlMillis)
+		fastIDs = append(fastIDs, id)
+	}
+	f.applyLease(fastIDs[0], ttlMillis, 2*ttlMillis)
+	live = append(live, fastIDs[0], f.takeSnapshot(ttlMillis, 2*ttlMillis), f.takeSnapshot(ttlMillis, ttlMillis+1000))
+	require.Equal(t, maxLeasedSnapshots, f.CountSnapshots())
+	for _, id := range live {
+		require.NotNil(t, f.FindSnapshot(id, ttlMillis), id)
+	}
+}
+
 func TestRebuildClosesSnapshots(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
 		source, target := newFixture(), newFixture()
