@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -31,6 +32,7 @@ func (c feedCluster) ReportReadFailure(err error) {
 
 func (d *dataPlane) newFeed(cluster feedCluster) *feed.Feed {
 	changes := feed.New(d.log, d.store, cluster)
+	changes.SetAccessTimeout(cmp.Or(d.instance.node.options.AccessTimeout, defaultAccessTimeout))
 	if source := d.instance.node.options.FeedArchive; source != nil {
 		changes.SetArchive(source)
 	}

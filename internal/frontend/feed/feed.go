@@ -72,6 +72,7 @@ type Feed struct {
 	waitSet       waitSet
 	// failureReports limits the calls of Cluster.ReportReadFailure.
 	failureReports rate.Sometimes
+	accessTimeout  time.Duration
 }
 
 // New returns a Feed.
@@ -86,6 +87,10 @@ func New(log Log, store Store, cluster Cluster) *Feed {
 func (f *Feed) SetArchive(source Archive) {
 	f.archiveReader = &archiveReader{archive: source, downloadSlot: fairshare.Queue{SlotCount: 1}}
 }
+
+// SetAccessTimeout bounds how long a node that is behind serves pages with changes. The default of 0 is no limit.
+// Call it before ReadChanges.
+func (f *Feed) SetAccessTimeout(timeout time.Duration) { f.accessTimeout = timeout }
 
 // ReadChanges implements respserver.Feed. A page is empty only if no applied write follows the cursor.
 // Pages share their keys and values, so the caller must not modify them. A page takes ctx's fairshare.Turn before it
@@ -108,7 +113,10 @@ func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.Ch
 	reader := pageReader{Feed: f, request: request, page: api.ChangesPage{Next: request.After}}
 	reader.turn = fairshare.GetTurn(ctx)
 	table := f.cluster.GetState().FindTable(request.Table)
-	if err = reader.fillPage(ctx, blockDeadline); err == nil {
+	if err = reader.fillPage(ctx, blockDeadline); err == nil && len(reader.page.Changes) > 0 {
+		err = f.checkLagDuration()
+	}
+	if err == nil {
 		err = reader.checkNextCursor(ctx, table)
 	}
 	return reader.page, err

@@ -25,6 +25,12 @@ type lagMark struct {
 	markedAt time.Time
 	// checkedAt is when checkLag last asked the leader.
 	checkedAt time.Time
+	// behindSince is when the first of successive positions became overdue, or zero. isOverdue is for the current one.
+	behindSince time.Time
+	isOverdue   bool
+	// isRefreshing says that checkLagDuration awaits the leader, and refreshedAt when it last finished.
+	isRefreshing bool
+	refreshedAt  time.Time
 }
 
 // checkLeader returns a refusal unless the node reaches the leader and follows its log.
@@ -38,7 +44,10 @@ func (f *Feed) checkLeader(ctx context.Context) error {
 	defer mark.mutex.Unlock()
 	applied := f.store.GetApplied()
 	if !applied.Less(mark.position) {
-		mark.position = response.Version
+		if !mark.isOverdue {
+			mark.behindSince = time.Time{}
+		}
+		mark.position, mark.isOverdue = response.Version, false
 		mark.markedAt = time.Now()
 	}
 	return mark.checkApplied(applied)
@@ -47,6 +56,10 @@ func (f *Feed) checkLeader(ctx context.Context) error {
 // checkApplied requires the mutex.
 func (m *lagMark) checkApplied(applied api.Position) error {
 	if applied.Less(m.position) && time.Since(m.markedAt) >= lagTimeout {
+		m.isOverdue = true
+		if m.behindSince.IsZero() {
+			m.behindSince = m.markedAt.Add(lagTimeout)
+		}
 		return cursor.NewBehindError(m.position, applied)
 	}
 	return nil
@@ -69,6 +82,30 @@ func (f *Feed) checkLag(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// checkLagDuration refuses a page with changes once the node has been behind for accessTimeout. It asks the leader in the
+// background, because a node that is cut off must serve its changes without delay.
+func (f *Feed) checkLagDuration() error {
+	if f.accessTimeout == 0 {
+		return nil
+	}
+	mark := &f.lagMark
+	mark.mutex.Lock()
+	defer mark.mutex.Unlock()
+	if err := mark.checkApplied(f.store.GetApplied()); err != nil && time.Since(mark.behindSince) >= f.accessTimeout {
+		return err
+	}
+	if !mark.isRefreshing && time.Since(mark.refreshedAt) >= leaderCheckInterval {
+		mark.isRefreshing = true
+		go func() {
+			_ = f.checkLeader(context.Background()) // Without a leader, the access check refuses after accessTimeout.
+			mark.mutex.Lock()
+			defer mark.mutex.Unlock()
+			mark.isRefreshing, mark.refreshedAt = false, time.Now()
+		}()
+	}
+	return nil
 }
 
 func isOverload(err error) bool { return api.GetErrorReason(err) == api.ErrorOverload }

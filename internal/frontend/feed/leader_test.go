@@ -79,3 +79,49 @@ func TestPollingConsumerIsRefusedByANodeThatStaysBehind(t *testing.T) {
 	_, err = f.ReadChanges(t.Context(), request)
 	assert.ErrorContains(t, err, "REFUSED this node is behind position 1:1000")
 }
+
+func TestPagesWithChangesAreRefusedAfterTheNodeWasBehindForAccessTimeout(t *testing.T) {
+	const accessTimeout, lagTimeout = 20 * time.Second, 4500 * time.Millisecond
+	// The node applies one entry a second, so a lag in entries is also one in seconds.
+	for name, test := range map[string]struct {
+		getLag    func(second int) uint64
+		isRefused bool
+	}{
+		"short lag":   {func(int) uint64 { return 3 }, false},
+		"steady lag":  {func(int) uint64 { return 10 }, true},
+		"growing lag": {func(second int) uint64 { return uint64(10 + 3*second) }, true},
+		"recurring lag": {func(second int) uint64 {
+			if second%30 < 10 {
+				return 10
+			}
+			return 0
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			synctest.Test(t, func(t *testing.T) {
+				startTime := time.Now()
+				changes := feed.New(f.log, f.store, &mockLeader{Cluster: f, respond: func() (api.Position, error) {
+					lag := test.getLag(int(time.Since(startTime) / time.Second))
+					return api.Position{Epoch: 1, Index: f.store.GetApplied().Index + lag}, nil
+				}})
+				changes.SetAccessTimeout(accessTimeout)
+				request := api.ChangesRequest{Limit: 1}
+				for range 90 {
+					f.applyFrame(newPut(bookings, "a"))
+					page, err := changes.ReadChanges(t.Context(), request)
+					if err != nil {
+						assert.True(t, test.isRefused)
+						assert.ErrorContains(t, err, "REFUSED this node is behind")
+						assert.InDelta(t, (lagTimeout + accessTimeout).Seconds(), time.Since(startTime).Seconds(), 1)
+						return
+					}
+					assert.Len(t, page.Changes, 1)
+					request.After = page.Next
+					time.Sleep(time.Second)
+				}
+				assert.False(t, test.isRefused)
+			})
+		})
+	}
+}
