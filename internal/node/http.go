@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -48,6 +49,8 @@ func (n *node) newHandler(current *instance) http.Handler {
 	config := httpapi.Config{Fallback: n.appendReleaseConflict(mux), AllowedHosts: n.listHostNames()}
 	if current != nil && current.data != nil {
 		config.Backend = current.data.server
+	} else if !n.self.Witness {
+		config.ExplainOutage = func() error { return cmp.Or(n.checkReadiness(), errStarting) }
 	}
 	return httpapi.New(config)
 }

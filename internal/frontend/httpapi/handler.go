@@ -25,8 +25,10 @@ var openAPIDocument []byte
 
 // Config holds the handler's dependencies.
 type Config struct {
-	// Backend is nil on a witness.
+	// Backend is nil on a witness, and while a data node's files are not open.
 	Backend *respserver.Server
+	// ExplainOutage returns why a data node has no Backend. It is nil on a witness.
+	ExplainOutage func() error
 	// Fallback serves every path outside /v1/: metrics, health checks and the dashboard.
 	Fallback http.Handler
 	// AllowedHosts lists the names that the Host header may hold, besides localhost and IP addresses.
@@ -144,6 +146,9 @@ const (
 )
 
 func (h *handler) authenticateRequest(request *http.Request) (access respserver.Access, err error) {
+	if h.config.Backend == nil && h.config.ExplainOutage != nil {
+		return access, api.Errorf(api.CodeRefused, "%v", h.config.ExplainOutage()).WithReason(api.ErrorClosing)
+	}
 	if h.config.Backend == nil {
 		return access, api.Errorf(api.CodeRefused, "this node is a witness: send requests to a data node")
 	}

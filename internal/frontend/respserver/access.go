@@ -178,7 +178,7 @@ func (s *Server) submitCall(ctx context.Context, call *gateway.Call) (waitForRes
 				response.Error = revocation
 			}
 		case <-s.registry.abortContext.Done():
-			response.Error = newUnansweredError(request, idText, "this node is stopping")
+			response.Error = newUnansweredError(request, idText, "this node is stopping").WithReason(api.ErrorClosing)
 		}
 		return response
 	}
