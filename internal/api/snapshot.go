@@ -14,6 +14,9 @@ const (
 	MaxSnapshotAge = 24 * time.Hour
 )
 
+// NewerTableSuffix ends the message of the CodeErr for a table that a snapshot lacks. It is the same in every release.
+const NewerTableSuffix = " was created after the snapshot"
+
 const snapshotIDFormat = "s%x-%x-%x"
 
 // SnapshotID identifies a snapshot on every node of a cluster. The zero value is no snapshot.

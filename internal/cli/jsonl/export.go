@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -47,12 +48,18 @@ type ExportResult struct {
 func Export(
 	ctx context.Context, source *client.Client, output io.Writer, options ExportOptions,
 ) (result ExportResult, err error) {
+	hasSnapshot, hasTables := options.Read.At != "", len(options.Tables) > 0
 	if err := selectRows(ctx, source, &options); err != nil {
 		return result, err
 	}
 	renewalCtx, stopRenewal := context.WithCancel(ctx)
 	defer stopRenewal()
-	go renewSnapshot(renewalCtx, source, options.Read.At)
+	go renewSnapshot(renewalCtx, source, options.Read.At, hasSnapshot)
+	if hasSnapshot && !hasTables {
+		if options.Tables, err = omitNewerTables(ctx, source, options); err != nil {
+			return result, err
+		}
+	}
 	encoder := newRowEncoder(io.MultiWriter(output, options.Progress, newThrottle(ctx, options.BytesPerSecond)))
 	for _, table := range options.Tables {
 		query := client.RangeQuery{Table: table, Limit: 1, ReadOptions: options.Read}
@@ -95,6 +102,20 @@ func selectRows(ctx context.Context, source *client.Client, options *ExportOptio
 		}
 	}
 	return fmt.Errorf("tables were created or dropped around each of %d snapshots: name the tables", maxSnapshotCount)
+}
+
+// omitNewerTables returns those of options.Tables that the snapshot has. It precedes the output, so that a table which
+// is replaced during the export still fails it.
+func omitNewerTables(ctx context.Context, source *client.Client, options ExportOptions) (names []string, err error) {
+	for _, table := range options.Tables {
+		_, err := source.GetRange(ctx, client.RangeQuery{Table: table, Limit: 1, ReadOptions: options.Read})
+		if err == nil {
+			names = append(names, table)
+		} else if !errors.Is(err, client.ErrInvalid) || !strings.HasSuffix(err.Error(), api.NewerTableSuffix) {
+			return nil, fmt.Errorf("table %q: %w", table, err)
+		}
+	}
+	return names, nil
 }
 
 func listTableNames(ctx context.Context, source *client.Client) (names []string, err error) {
@@ -161,9 +182,10 @@ func (t throttle) Write(data []byte) (int, error) {
 }
 
 // renewSnapshot runs until ctx ends. If the renewals fail, the next page after the expiry reports that.
-func renewSnapshot(ctx context.Context, source *client.Client, id string) {
+// isDue says that the snapshot's remaining time is unknown.
+func renewSnapshot(ctx context.Context, source *client.Client, id string, isDue bool) {
 	const renewalInterval = 10 * time.Second
-	for sleep.For(ctx, renewalInterval) {
+	for ; isDue || sleep.For(ctx, renewalInterval); isDue = false {
 		_, _ = source.RenewSnapshot(ctx, id, api.DefaultSnapshotTTL)
 	}
 }

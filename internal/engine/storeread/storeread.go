@@ -59,7 +59,7 @@ func ReadSnapshot(
 	status := snapshot.GetTableStatus(table)
 	switch status {
 	case storage.TableAbsent:
-		return newFailure(api.Errorf(api.CodeErr, "table %.128q was created after the snapshot", request.Table)), nil
+		return newFailure(api.Errorf(api.CodeErr, "table %.128q%s", request.Table, api.NewerTableSuffix)), nil
 	case storage.TableIncomplete:
 		return newFailure(api.Errorf(api.CodeRefused,
 			"table %.128q is fenced in the snapshot, because acknowledged writes may be missing: take a new SNAPSHOT once the fence is lifted",
