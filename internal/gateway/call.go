@@ -48,6 +48,8 @@ type Call struct {
 	UnreadSince host.Time
 	// IsRelayed says that the wait may have been in another process, and so while this one was running.
 	IsRelayed bool
+	// HasArrivalMark says that the other process has supplied UnreadSince, and keeps it recent on an idle connection.
+	HasArrivalMark bool
 	// arrivalContact is valid if hasArrivalContact is set. See SetArrivalContact.
 	arrivalContact    api.Position
 	hasArrivalContact bool

@@ -137,6 +137,10 @@ func (g *Gateway) stampArrivalTime(call *Call) {
 		return
 	}
 	arrivedAt := min(call.ArrivedAt, cmp.Or(call.UnreadSince, call.ArrivedAt))
+	if call.HasArrivalMark {
+		request.ArrivalTime = g.leaderClock.convertTime(arrivedAt)
+		return
+	}
 	// This process was reading its sockets at a sample.
 	sample, readingAt := &call.arrivalSample, call.ArrivedAt
 	if sample.epoch != 0 {

@@ -87,4 +87,10 @@ func TestWriteFromARelayMayHaveWaitedSinceTheLastRead(t *testing.T) {
 	require.Equal(t, 4*time.Second, getArrivalTime(false, time.Second))
 	require.Equal(t, time.Second, getArrivalTime(true, time.Second))
 	require.Positive(t, getArrivalTime(true, -time.Hour))
+
+	// A mark from before the election exposes the write to the refusals of earlier leaders.
+	call := &Call{ArrivedAt: startTime + 5*time.Second, UnreadSince: startTime - time.Second, HasArrivalMark: true}
+	call.Request.Origin = 1
+	g.stampArrivalTime(call)
+	require.Negative(t, call.Request.ArrivalTime)
 }

@@ -143,9 +143,10 @@ func (r *Router) importConnections(p *predecessor, listener *clientlistener.List
 		var files []*os.File
 		if files, err = p.channel.Receive(&message); len(files) > 0 {
 			count++
-			takeover.CloseFiles(files[1:])
-			accepted := listener.Adopt(files[0], message.Address)
-			if accepted != nil {
+			if markErr := r.importArrivalMark(&message, files[1:]); markErr != nil {
+				r.failureLog.Do(func() { r.logger.Warn("closing a relayed TLS connection", "error", markErr) })
+				_ = files[0].Close()
+			} else if accepted := listener.Adopt(files[0], message.Address); accepted != nil {
 				imports.Go(func() { r.importConnection(p, accepted, &message) })
 			}
 		}
@@ -163,6 +164,15 @@ func (r *Router) importConnections(p *predecessor, listener *clientlistener.List
 		r.logger.Warn("the takeover is incomplete", "pid", p.channel.PeerPID, "connections", count, "error", err)
 	}
 	return nil
+}
+
+// importArrivalMark takes ownership of files, which have followed the socket of message.
+func (r *Router) importArrivalMark(message *takeover.Connection, files []*os.File) (err error) {
+	if len(files) > 0 {
+		takeover.CloseFiles(files[1:])
+		message.ArrivalMark, err = r.server.OpenArrivalMark(files[0], message.ArrivalMarkIndex)
+	}
+	return err
 }
 
 func (r *Router) importConnection(p *predecessor, accepted *clientlistener.Conn, message *takeover.Connection) {

@@ -1,7 +1,9 @@
 package protocol_test
 
 import (
+	"bufio"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -130,4 +132,59 @@ func TestAttemptOfAnOpenConnectionInABriefPauseHasNoEffectAfterItsResendWasRefus
 		require.Regexp(t, "^UNKNOWN id="+id+" .*while this one waited", held.readReply().GetText())
 		require.Equal(t, resp.TypeNull, second.requireSuccess("GET bookings seat").Type)
 	}
+}
+
+// Correct: the booking has no effect, because it had reached the node before its resend was refused.
+func TestKnownBugF25AttemptInAnHTTPPipelineCommitsAfterARefusal(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", Settings: []string{"lease=2s"}})
+	leader, replica := findLeaderAndReplica(t, cluster)
+	first, second := dialAddress(t, replica.HTTPAddress), dialAddress(t, leader.ClientAddress)
+	second.requireSuccess(`ADMIN table.alter '{"name": "bookings", "minimum_rule": "MAJORITY CLUSTER"}'`)
+	// The first request blocks the pipeline until the next write to sailings.
+	position := second.requireSuccess("PUT sailings s 1 SCOPE all").GetField("position").GetText()
+	first.sendLine(
+		formatHTTPRequest("/v1/changes", `{"table": "sailings", "position": "`+position+`", "block_ms": 10000}`) +
+			formatHTTPRequest("/v1/put",
+				`{"table": "bookings", "key": "seat", "value": "alice", "scope": "majority", "id": "booking"}`))
+	time.Sleep(50 * time.Millisecond) // The client's timeout.
+	require.Regexp(t, "^REFUSED .*minimum rule", second.runLine("PUT bookings seat alice SCOPE async ID booking").GetText())
+	time.Sleep(2 * time.Second)
+	first.sendLine(formatHTTPRequest("/v1/get", `{"table": "sailings", "key": "s"}`))
+	second.requireSuccess("PUT sailings s 2")
+	responses := bufio.NewReader(first)
+	for range 2 {
+		response, err := http.ReadResponse(responses, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	}
+	require.Equal(t, "alice", second.requireSuccess("GET bookings seat").GetField("value").GetText())
+}
+
+// Correct: the booking has no effect, because it had reached the router before its resend was refused.
+func TestKnownBugF25AttemptBehindAFirstLoginPassesAFormerLeadersRefusal(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}}
+	cluster := clustertest.StartCluster(t, options)
+	leader, replica := findLeaderAndReplica(t, cluster)
+	router := cluster.GetManifest().Routers[0]
+	root := createUsers(t, leader, `{"*": "write"}`)
+	root.requireSuccess(`ADMIN table.alter '{"name": "bookings", "minimum_rule": "MAJORITY CLUSTER"}'`)
+	dialAsUser(t, devcluster.Node{ClientAddress: router.ClientAddress}, "root").requireSuccess("GET bookings seat")
+	first, second := dialAddress(t, router.ClientAddress), dialAsUser(t, leader, "app")
+	first.runLine("PING")
+	injectFault(t, cluster, "pause "+router.Name)
+	first.sendLine("AUTH app secret\r\nPUT bookings seat alice SCOPE majority ID booking\r\nPING")
+	time.Sleep(50 * time.Millisecond) // The client's timeout.
+	require.Regexp(t, "^REFUSED .*minimum rule", second.runLine("PUT bookings seat alice SCOPE async ID booking").GetText())
+	require.Eventually(t, func() bool {
+		root.sendLine(`ADMIN switchover '{"name": "` + replica.Name + `"}'`)
+		return root.readReply().Type != resp.TypeError
+	}, waitTimeout, 10*time.Millisecond)
+	second.requireSuccess("PUT bookings other v SCOPE majority")
+	injectFault(t, cluster, "resume "+router.Name)
+	require.Equal(t, "OK", first.readReply().GetText())
+	require.NotEqual(t, resp.TypeError, first.readReply().Type)
+	require.Equal(t, "alice", second.requireSuccess("GET bookings seat").GetField("value").GetText())
 }

@@ -67,8 +67,12 @@ type connection struct {
 	connectionMode
 	parser   resp.Parser
 	inputAge inputAge
-	// drainedAt is the time of the last read that left the socket empty, or when the connection was established.
-	drainedAt host.Time
+	// drainedAt precedes the commands that have not started. It is the time of the last read that left the socket empty,
+	// or when the connection was established. If isRelayed is set, only arrivalMark advances it.
+	drainedAt   host.Time
+	arrivalMark ArrivalMark
+	// hasImportedDrainTime says that a predecessor has supplied the first drainedAt.
+	hasImportedDrainTime bool
 	// isBufferFull says that TLS may hold more than the last read has returned. isRelayed marks a predecessor's socket.
 	isBufferFull, isRelayed bool
 	admission               admissionState

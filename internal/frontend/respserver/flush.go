@@ -55,6 +55,7 @@ func (cmd *command) completeCall(call *gateway.Call) {
 		c.outputRefusedAt.Store(int64(c.server.readClock()))
 	}
 	cmd.chargeIfBlocked(size, false)
+	c.closeIfUndated(call)
 	c.server.finishCall(call, true)
 	c.server.flushList.responseBytes += size
 	cmd.markReady()

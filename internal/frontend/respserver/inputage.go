@@ -81,7 +81,17 @@ func (d *dispatcher) stampSocketWait(call *gateway.Call) {
 		}
 	}
 	call.UnreadSince = c.drainedAt
-	call.IsRelayed = c.isRelayed
+	call.IsRelayed = c.isRelayed || (c.hasImportedDrainTime && c.socket.arrivedAfter == 0)
+	call.HasArrivalMark = c.arrivalMark.table != nil
+}
+
+// closeIfUndated runs on the loop for a completed call. A relay of release 0.3.0 has no ArrivalMark, so all its input
+// counts from the takeover, and a write that was refused for its age would be refused at every retry on this connection.
+func (c *connection) closeIfUndated(call *gateway.Call) {
+	err := call.Response.Error
+	if err != nil && err.Reason == api.ErrorBehind && call.Request.HasArrivalTime && c.isRelayed && !call.HasArrivalMark {
+		c.CloseAfterReplies()
+	}
 }
 
 // HasClosed implements gateway.Peer.

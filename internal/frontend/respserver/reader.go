@@ -11,7 +11,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/fairshare"
-	"github.com/tervola/quorate/internal/host"
 )
 
 const (
@@ -108,8 +107,8 @@ func (c *connection) readCommands() (err error) {
 			c.localBytes = 0
 			c.inputAge.advanceMark(&c.socket)
 		}
-		if !filled && c.socket.isDrained {
-			c.drainedAt = host.Time(c.activity.readAt.Load())
+		if !filled && c.socket.isDrained && !c.isRelayed {
+			c.drainedAt = c.socket.emptyAt
 		}
 		if consumed > maxPolledReadBytes {
 			c.readsBeforePolling = pollerReentryReads

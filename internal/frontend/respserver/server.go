@@ -121,6 +121,7 @@ type Server struct {
 	poller           *poller
 	adminQueues      *adminQueues
 	backupNodes      backupNodes
+	arrivalTables    arrivalTables
 	pageQueue        *fairshare.UserQueue
 	inputQueues      inputQueues
 	// inputPool holds the buffers of incomplete requests, and outputPool the replies that outputBytes sums.

@@ -17,11 +17,13 @@ import (
 
 	"github.com/tervola/quorate/internal/base/nonblocking"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/host"
 )
 
 // blockingFile is a descriptor that is registered with the Go runtime, so that goroutines can wait on it.
 type blockingFile interface {
 	io.ReadWriteCloser
+	syscall.Conn
 	SetReadDeadline(deadline time.Time) error
 	SetWriteDeadline(deadline time.Time) error
 }
@@ -45,6 +47,9 @@ type socket struct {
 	readBytes          int64
 	// isDrained says that the last Read with any input has left none in the kernel.
 	isDrained bool
+	// emptyAt precedes the last system call that found or left no input in the kernel. arrivedAfter is the value that it
+	// had before the last call with any input, and so precedes that input. Both are 0 until there is such a call.
+	emptyAt, arrivedAfter host.Time
 	// skipsWait makes Read behave as if the socket were polled.
 	skipsWait bool
 	// prefix is input that has been read from descriptor but not parsed, of a connection that changes its process.
@@ -100,13 +105,42 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 		s.connection.inputAge.advanceMark(s)
 	}
 	if !s.polled && !s.skipsWait {
-		count, err = s.file.Read(buffer)
+		count, err = s.waitAndRead(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) && s.isInterrupted.Load() {
 			err = interruptedError{}
 		}
 		return count, err
 	}
-	count, err = nonblocking.ReadSocket(s.descriptor, buffer)
+	return s.readDescriptor(nonblocking.ReadSocket, s.descriptor, buffer)
+}
+
+// waitAndRead blocks like the file's Read, but takes the times of readDescriptor after the wait.
+func (s *socket) waitAndRead(buffer []byte) (count int, err error) {
+	raw, err := s.file.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	waitErr := raw.Read(func(descriptor uintptr) bool {
+		count, err = s.readDescriptor(syscall.Read, int(descriptor), buffer)
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	return count, cmp.Or(waitErr, err)
+}
+
+// readDescriptor takes its times before it calls read, so that a pause in between makes no input look newer.
+func (s *socket) readDescriptor(read func(int, []byte) (int, error), descriptor int, buffer []byte) (int, error) {
+	c := s.connection
+	if c.arrivalMark.table != nil && !s.skipsWait { // With skipsWait, the commands of an earlier read have not started.
+		c.drainedAt = c.server.convertFromSystemTime(c.arrivalMark.getValue().Load())
+	}
+	startedAt := c.server.readClock()
+	count, err := read(descriptor, buffer)
+	if count > 0 {
+		s.arrivedAfter = s.emptyAt
+	}
+	if (err == nil && count < len(buffer)) || errors.Is(err, syscall.EAGAIN) {
+		s.emptyAt = startedAt
+	}
 	if count == 0 && err == nil {
 		err = io.EOF
 	}

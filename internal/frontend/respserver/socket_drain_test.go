@@ -15,7 +15,8 @@ func TestReadThatLeavesInputInTheKernelDoesNotDrainTheSocket(t *testing.T) {
 	defer func() { _, _ = syscall.Close(pair[0]), syscall.Close(pair[1]) }()
 	_, err = syscall.Write(pair[1], make([]byte, 100))
 	require.NoError(t, err)
-	s := &socket{connection: new(connection), descriptor: pair[0], polled: true, remainingReadCount: math.MaxInt}
+	c := newServerModel(t).connect("first").connection
+	s := &socket{connection: c, descriptor: pair[0], polled: true, remainingReadCount: math.MaxInt}
 	s.prefix = []byte("from a predecessor")
 	for _, expected := range []bool{false, false, true} {
 		_, err = s.Read(make([]byte, 60))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net/netip"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -25,6 +26,9 @@ import (
 // each does not grow with their number.
 const exportBatchSize, exportBatchInterval = 32, time.Millisecond
 
+// idleReadInterval is how often a relay finds an idle socket empty, and so how much too early it may date new input.
+const idleReadInterval = time.Second
+
 // ConnectionState is what a Server knows about a connection without unanswered commands, except for its login.
 type ConnectionState struct {
 	Address         netip.Addr    `json:"address"`
@@ -41,6 +45,10 @@ type ConnectionState struct {
 	InputAge time.Duration `json:"input_age_ns"`
 	// InputContact was the exporter's contact at that time.
 	InputContact api.Position `json:"input_contact,omitzero"`
+	// DrainedAt precedes those bytes, on the machine's boot clock. Release 0.3.0 omits it.
+	DrainedAt int64 `json:"drained_at_ns,omitempty"`
+	// ArrivalMark belongs to the relay that feeds the socket.
+	ArrivalMark ArrivalMark `json:"-"`
 }
 
 // Stream is a connection whose Read and Write block, and may run concurrently.
@@ -49,6 +57,8 @@ type Stream interface {
 	CloseWrite() error
 	// GetArrivalTime returns a time before which no byte of the last Read had arrived.
 	GetArrivalTime() time.Time
+	// UpdateArrivalMark follows a Read. The successor must have read the bytes of all earlier ones.
+	UpdateArrivalMark()
 }
 
 // ExportedConnection is the argument of an ExportFunc.
@@ -115,17 +125,28 @@ func (c *connection) exportConnection() {
 		HasFailedSelect: c.hasFailedSelect, HasReplyTimeout: c.hasReplyTimeout, Input: c.socket.prefix,
 		Name: c.activity.name.Load(), Library: c.activity.library.Load(),
 	}
-	if len(exported.Input) > 0 || countUnreadBytes(c.socket.descriptor) > 0 {
+	if now := c.server.readClock(); len(exported.Input) > 0 || countUnreadBytes(c.socket.descriptor) > 0 {
 		exported.InputAge, exported.InputContact = time.Since(c.inputAge.arrivedAfter), c.inputAge.contact
+	} else if !c.isRelayed {
+		c.drainedAt = now
 	}
+	exported.DrainedAt, exported.ArrivalMark = c.server.convertToSystemTime(c.drainedAt), c.arrivalMark
+	var markErr error
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		c.socket.resumeReading()
-		exported.PlainText = plainTextStream{secure, c}
+		c.socket.emptyAt, c.socket.arrivedAfter = c.drainedAt, c.drainedAt
+		if exported.ArrivalMark, markErr = c.server.arrivalTables.allocateMark(); markErr == nil {
+			exported.PlainText = plainTextStream{secure, c, exported.ArrivalMark}
+			exported.PlainText.UpdateArrivalMark()
+		} else {
+			c.server.logger.Warn("closing a TLS connection that cannot be relayed", "error", markErr)
+		}
 	}
 	registry := c.server.registry
 	registry.exportingCount.Add(1)
 	// failedHello is a hash that no other process can compute.
-	isExported := !c.socket.readingStopped.Load() && c.failedHello == 0 && (*registry.export.Load())(exported) == nil
+	isExported := markErr == nil && !c.socket.readingStopped.Load() && c.failedHello == 0 &&
+		(*registry.export.Load())(exported) == nil
 	registry.exportingCount.Add(-1)
 	if !isExported {
 		c.finish(errQuit)
@@ -164,11 +185,26 @@ func (s *socket) resumeReading() {
 type plainTextStream struct {
 	*tls.Conn
 	connection *connection
+	mark       ArrivalMark
 }
 
 func (s plainTextStream) Read(buffer []byte) (int, error) {
 	defer s.connection.noteBlock() // The caller may block before it reads again.
-	return s.Conn.Read(buffer)
+	for {
+		_ = s.connection.socket.SetReadDeadline(time.Now().Add(idleReadInterval)) // On a closed socket the read fails too.
+		count, err := s.Conn.Read(buffer)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+		if count > 0 {
+			return count, nil
+		}
+	}
+}
+
+// UpdateArrivalMark relies on TLS reading the socket only when it holds no complete record.
+func (s plainTextStream) UpdateArrivalMark() {
+	s.mark.getValue().Store(s.connection.server.convertToSystemTime(s.connection.socket.arrivedAfter))
 }
 
 func (s plainTextStream) GetArrivalTime() time.Time { return s.connection.inputAge.arrivedAfter }
@@ -202,6 +238,10 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 	c.activity.library.Store(state.Library)
 	c.hasReplyTimeout = state.HasReplyTimeout
 	c.socket.prefix = state.Input
+	c.arrivalMark = state.ArrivalMark
+	if state.DrainedAt != 0 {
+		c.drainedAt, c.hasImportedDrainTime = s.convertFromSystemTime(state.DrainedAt), true
+	}
 	if state.InputAge > 0 {
 		arrivedAfter := time.Now().Add(-state.InputAge)
 		c.inputAge = inputAge{

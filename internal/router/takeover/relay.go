@@ -73,7 +73,7 @@ func (r *Relay) wasPaused() bool {
 }
 
 // AddStream calls send with the successor's end of a socket pair. Unless it fails, the Relay closes stream. It ends
-// the input instead of passing on bytes that have waited here for maxWait, since the successor cannot know their age.
+// the input instead of passing on bytes that have waited here for maxWait.
 func (r *Relay) AddStream(stream respserver.Stream, maxWait time.Duration, send func(descriptor int) error) error {
 	r.start()
 	r.addMutex.Lock()
@@ -129,11 +129,14 @@ func (r *Relay) copyStreams(client respserver.Stream, successor *net.UnixConn, m
 // timedWriter writes the last bytes of source, until they are maxWait old.
 type timedWriter struct {
 	source     respserver.Stream
-	connection net.Conn
+	connection *net.UnixConn
 	maxWait    time.Duration
 }
 
 func (w timedWriter) Write(data []byte) (int, error) {
+	if hasPeerReadAll(w.connection) {
+		w.source.UpdateArrivalMark()
+	}
 	_ = w.connection.SetWriteDeadline(w.source.GetArrivalTime().Add(w.maxWait)) // It fails only if the write does.
 	return w.connection.Write(data)
 }

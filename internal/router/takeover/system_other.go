@@ -14,3 +14,5 @@ const (
 )
 
 func getPeerCredentials(*net.UnixConn) (pid, uid int, err error) { return 0, 0, errors.ErrUnsupported }
+
+func hasPeerReadAll(*net.UnixConn) bool { return false }
