@@ -6,7 +6,7 @@
 
 **Cause.** The successor assumed that input cannot have waited while it was itself running.
 
-**Fix.** A relayed write counts from the connection's previous read, within the present epoch.
+**Fix.** A relayed write counts from the connection's previous read, within the present epoch. That missed pipelines, and [F200](bug-f200-pipeline-in-a-relay.md) replaced it.
 
 **Cost.** A retry on such a connection gets `UNKNOWN` once, if its request failed on another connection since this one was last used.
 

@@ -63,6 +63,7 @@ func (s *Server) admitSingleCall(ctx context.Context, call *gateway.Call) {
 	}
 	if accepted != nil && hasClientID(call) {
 		call.ArrivedAt = max(s.readClock()-accepted.MeasureInputAge(), 1)
+		call.Session.Peer = httpPeer{accepted}
 	}
 }
 

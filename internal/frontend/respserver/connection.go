@@ -71,8 +71,9 @@ type connection struct {
 	// or when the connection was established. If isRelayed is set, only arrivalMark advances it.
 	drainedAt   host.Time
 	arrivalMark ArrivalMark
-	// hasImportedDrainTime says that a predecessor has supplied the first drainedAt.
-	hasImportedDrainTime bool
+	// initialInputBytes had arrived before this process began to read. It is 0 once their commands have started.
+	initialInputBytes int64
+	isImported        bool
 	// isBufferFull says that TLS may hold more than the last read has returned. isRelayed marks a predecessor's socket.
 	isBufferFull, isRelayed bool
 	admission               admissionState
@@ -115,6 +116,9 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 	}
 	c.isRelayed = accepted.LocalAddr().Network() == "unix"
 	c.drainedAt = max(c.activity.openedAt-clientlistener.MeasureBacklogWait(c.socket.descriptor), 1)
+	if tlsConfig == nil { // No command precedes a handshake.
+		c.initialInputBytes = int64(countUnreadBytes(c.socket.descriptor))
+	}
 	return c, nil
 }
 

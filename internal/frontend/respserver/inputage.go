@@ -81,8 +81,12 @@ func (d *dispatcher) stampSocketWait(call *gateway.Call) {
 		}
 	}
 	call.UnreadSince = c.drainedAt
-	call.IsRelayed = c.isRelayed || (c.hasImportedDrainTime && c.socket.arrivedAfter == 0)
+	call.IsRelayed = c.isRelayed || (c.isImported && c.initialInputBytes > 0)
 	call.HasArrivalMark = c.arrivalMark.table != nil
+	if !c.isImported && c.initialInputBytes > 0 {
+		// It has waited in the accept backlog, perhaps while this process was reading other sockets.
+		call.ArrivedAt = min(call.ArrivedAt, c.drainedAt)
+	}
 }
 
 // closeIfUndated runs on the loop for a completed call. A relay of release 0.3.0 has no ArrivalMark, so all its input
@@ -99,6 +103,17 @@ func (s *socket) HasClosed() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.descriptor < 0 || hasPeerClosed(s.descriptor)
+}
+
+// httpPeer implements gateway.Peer. The end of a request's context follows a close too late to stop a renewal.
+type httpPeer struct{ *clientlistener.Conn }
+
+func (p httpPeer) HasClosed() bool {
+	hasClosed := true
+	if raw, err := p.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { hasClosed = hasPeerClosed(int(descriptor)) }) // It fails after Close.
+	}
+	return hasClosed
 }
 
 // advanceMark runs when every complete command that was read has started, and TLS holds no complete record. That is so

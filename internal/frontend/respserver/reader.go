@@ -103,6 +103,9 @@ func (c *connection) readCommands() (err error) {
 			return err
 		}
 		c.classifyRead(consumed == len(buffer.data) && !filled)
+		if c.socket.readBytes >= c.initialInputBytes {
+			c.initialInputBytes = 0
+		}
 		if !filled {
 			c.localBytes = 0
 			c.inputAge.advanceMark(&c.socket)

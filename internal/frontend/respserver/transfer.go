@@ -238,9 +238,10 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 	c.activity.library.Store(state.Library)
 	c.hasReplyTimeout = state.HasReplyTimeout
 	c.socket.prefix = state.Input
-	c.arrivalMark = state.ArrivalMark
+	c.arrivalMark, c.isImported = state.ArrivalMark, true
+	c.initialInputBytes += int64(len(state.Input))
 	if state.DrainedAt != 0 {
-		c.drainedAt, c.hasImportedDrainTime = s.convertFromSystemTime(state.DrainedAt), true
+		c.drainedAt = s.convertFromSystemTime(state.DrainedAt)
 	}
 	if state.InputAge > 0 {
 		arrivedAfter := time.Now().Add(-state.InputAge)
