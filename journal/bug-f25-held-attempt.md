@@ -48,6 +48,6 @@ A write that aborts only as a dependent while a resend waits for it is no failur
 **Still open.** If a gateway's clocks stop across a failover and the client keeps its connection open, the attempt can pass a refusal by the former leader: no reading relates the two clocks.
 `TestKnownBugF25…` in the simulator shows it. A wait in a socket under 20 ms is known only to two kernel ticks. Over HTTP, a request that a later one of its pipeline follows counts from that one's arrival, as it does from any later bytes:
 `net/http` and TLS do not tell whether they hold more input, and dating every request like a pipelined one would fail prompt retries.
-A former leader's refusals do not apply to a wait in a [relay of release 0.3.0](bug-f200-pipeline-in-a-relay.md), or to the earlier commands of a read in a router that has no gateway for the user yet.
+A former leader's refusals do not apply to a wait in a [relay of release 0.3.0](bug-f200-pipeline-in-a-relay.md), or to the earlier commands of a read in a router that has no gateway for the user yet, if more input has followed the failover.
 Their bound may be the last use of an idle connection, which would fail first attempts after any restart of the members. `TestKnownBugF25…` in `tests/protocol` and `tests/cli` show these three.
 An attempt that reaches the machine after the refusal is [F93](bug-f93-late-attempt.md).

@@ -46,7 +46,7 @@ type Call struct {
 	ArrivedAt host.Time
 	// UnreadSince, unless 0, says that ArrivedAt may omit a wait in the socket, which began no earlier than this.
 	UnreadSince host.Time
-	// IsRelayed says that the wait may have been in another process, and so while this one was running.
+	// IsRelayed says that the wait may have been while this process was running: in another one, or for a slow reader.
 	IsRelayed bool
 	// HasArrivalMark says that the other process has supplied UnreadSince, and keeps it recent on an idle connection.
 	HasArrivalMark bool

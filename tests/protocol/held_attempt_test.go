@@ -162,9 +162,19 @@ func TestKnownBugF25AttemptInAnHTTPPipelineCommitsAfterARefusal(t *testing.T) {
 	require.Equal(t, "alice", second.requireSuccess("GET bookings seat").GetField("value").GetText())
 }
 
+func TestAttemptBehindAFirstLoginHasNoEffectAfterAFormerLeadersRefusal(t *testing.T) {
+	t.Parallel()
+	require.False(t, commitsBehindAFirstLogin(t, false))
+}
+
 // Correct: the booking has no effect, because it had reached the router before its resend was refused.
 func TestKnownBugF25AttemptBehindAFirstLoginPassesAFormerLeadersRefusal(t *testing.T) {
 	t.Parallel()
+	require.True(t, commitsBehindAFirstLogin(t, true))
+}
+
+// commitsBehindAFirstLogin holds a booking in a paused router across a refusal of its resend and a switchover.
+func commitsBehindAFirstLogin(t *testing.T, sendsAfterSwitchover bool) bool {
 	options := devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}}
 	cluster := clustertest.StartCluster(t, options)
 	leader, replica := findLeaderAndReplica(t, cluster)
@@ -183,8 +193,14 @@ func TestKnownBugF25AttemptBehindAFirstLoginPassesAFormerLeadersRefusal(t *testi
 		return root.readReply().Type != resp.TypeError
 	}, waitTimeout, 10*time.Millisecond)
 	second.requireSuccess("PUT bookings other v SCOPE majority")
+	if sendsAfterSwitchover {
+		time.Sleep(2 * time.Second)
+		first.sendLine("PING")
+	}
 	injectFault(t, cluster, "resume "+router.Name)
 	require.Equal(t, "OK", first.readReply().GetText())
-	require.NotEqual(t, resp.TypeError, first.readReply().Type)
-	require.Equal(t, "alice", second.requireSuccess("GET bookings seat").GetField("value").GetText())
+	if reply := first.readReply(); reply.Type == resp.TypeError {
+		require.Regexp(t, "^UNKNOWN id=booking .*while this one waited", reply.GetText())
+	}
+	return second.requireSuccess("GET bookings seat").Type != resp.TypeNull
 }

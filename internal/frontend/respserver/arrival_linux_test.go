@@ -45,6 +45,27 @@ func TestPipelinedWriteFromTheAcceptBacklogArrivedBeforeTheAccept(t *testing.T) 
 	require.Less(t, m.inbox[0].call.ArrivedAt, m.loop.Time-delay/2)
 }
 
+// A throttled process can take samples while it leaves a socket unread.
+func TestPipelinedWriteThatWasReadLateDoesNotRelyOnTheGatewaysSamples(t *testing.T) {
+	m := newServerModel(t)
+	m.loop.Time = time.Hour
+	client, accepted := acceptLate(t, "", 0)
+	c, err := newConnection(m.Server, accepted, nil)
+	require.NoError(t, err)
+	c.setIdentity(auth.Identity{Name: "first"})
+	c.readsBeforePolling = 10
+	_, err = client.Write([]byte("PUT t k v ID r\r\nPUT t k v ID s\r\nPING\r\n"))
+	require.NoError(t, err)
+	require.NoError(t, client.(*net.TCPConn).CloseWrite())
+	time.Sleep(2 * maxPromptInputAge)
+	require.ErrorContains(t, c.readCommands(), "EOF")
+	require.Len(t, m.inbox, 2)
+	for _, submitted := range m.inbox {
+		require.Less(t, submitted.call.ArrivedAt, m.loop.Time-maxPromptInputAge)
+		require.True(t, submitted.call.IsRelayed)
+	}
+}
+
 func TestHTTPWriteSeesThatItsClientHasClosed(t *testing.T) {
 	client, accepted := acceptLate(t, "unread", 0)
 	call := &gateway.Call{Request: api.Request{Kind: api.KindWrite}, IDText: []byte("r"), Session: new(gateway.Session)}

@@ -8,6 +8,9 @@ import (
 	"github.com/tervola/quorate/internal/gateway"
 )
 
+// maxPromptInputAge is half of the time within which the gateway assumes that a running process reads its sockets.
+const maxPromptInputAge = 200 * time.Millisecond
+
 var errOldInput = api.Errorf(api.CodeRefused,
 	"the command waited behind earlier ones for a quarter of request_id_retention; closing the connection").WithReason(
 	api.ErrorClosing)
@@ -72,16 +75,19 @@ func (d *dispatcher) stampArrival(call *gateway.Call) {
 // knows only when the connection's last byte arrived. An earlier one followed the last read that left the socket empty.
 func (d *dispatcher) stampSocketWait(call *gateway.Call) {
 	c := d.connection
-	if d.isLastInput {
+	isKnown := false
+	if d.isLastInput || d.lastByteAt == 0 {
+		var age time.Duration
 		now := c.server.readClock()
-		age, isKnown := clientlistener.MeasureInputAge(c.socket.descriptor)
-		call.ArrivedAt = min(call.ArrivedAt, max(now-age, 1))
-		if isKnown && countUnreadBytes(c.socket.descriptor) == 0 {
-			return
-		}
+		age, isKnown = clientlistener.MeasureInputAge(c.socket.descriptor)
+		d.lastByteAt = max(now-age, 1)
+	}
+	call.ArrivedAt = min(call.ArrivedAt, d.lastByteAt)
+	if d.isLastInput && isKnown && countUnreadBytes(c.socket.descriptor) == 0 {
+		return
 	}
 	call.UnreadSince = c.drainedAt
-	call.IsRelayed = c.isRelayed || (c.isImported && c.initialInputBytes > 0)
+	call.IsRelayed = c.isRelayed || (c.isImported && c.initialInputBytes > 0) || d.readAt-d.lastByteAt > maxPromptInputAge
 	call.HasArrivalMark = c.arrivalMark.table != nil
 	if !c.isImported && c.initialInputBytes > 0 {
 		// It has waited in the accept backlog, perhaps while this process was reading other sockets.
