@@ -8,4 +8,8 @@
 
 **Fix.** With [F136](bug-f136-needless-handover.md), an automatic handover again takes at most 300 ms.
 
-**Test.** `TestBurstOnEqualLinksStopsNoRequest` shows that the long handover does not start. The backoff has no new test.
+**Test.** `TestBurstOnEqualLinksStopsNoRequest` shows that the long handover does not start.
+
+**A remainder.** A later test on equal links with a full inbound link once saw a node lead again 38 s into its backoff. A handover of 300 ms also outlasts the probe if it begins late in the decision, and then neither the leader's nor the successor's backoff starts.
+With a drain of 600 ms from the start of the decision, the control plane's test cluster had five handovers in a minute instead of one. A probe that has found a faster node now lasts 1 s longer. Whether this caused the observed case is not known: three runs on real processes did not repeat it.
+`TestHandoverThatOutlastsTheDecisionStartsTheBackoff` shows it for the successor's backoff.

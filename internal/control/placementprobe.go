@@ -29,6 +29,9 @@ const (
 	probeInterval = 10 * time.Second
 	// decisionDuration is how long the engine has to act on a probe.
 	decisionDuration = 500 * time.Millisecond
+	// handoverDuration prolongs a probe that has found a faster node. Both backoffs start only if it is still in
+	// progress when the leader resigns, and a handover may begin at the end of decisionDuration.
+	handoverDuration = time.Second
 	candidacyBackoff = 10 * time.Minute
 	successorBackoff = time.Minute
 	delaySampleCount = 15
@@ -77,6 +80,8 @@ type placementProbe struct {
 	reports            [api.MaxMembers]probeReport
 	// faster and adequate are empty outside decisionDuration. adequate holds the nodes that are not much slower.
 	faster, adequate api.NodeSet
+	// hasFoundFaster says that faster has held a node during the probe in progress.
+	hasFoundFaster bool
 }
 
 // probeReport is what a member has last measured. delay is 0 if it is no candidate.
@@ -139,6 +144,9 @@ func (p *placementProbe) advance(promises *[api.MaxMembers]host.Time) {
 	case p.now-p.startedAt < probeDuration:
 	case p.now-p.startedAt < probeDuration+decisionDuration:
 		p.compareReports(delay, promises)
+		p.hasFoundFaster = p.hasFoundFaster || p.faster != 0
+	case p.hasFoundFaster && p.now-p.startedAt < probeDuration+decisionDuration+handoverDuration:
+		p.faster, p.adequate = 0, 0
 	default:
 		*p = placementProbe{
 			localNode: p.localNode, placement: p.placement, meter: p.meter, cpu: p.cpu, endedAt: p.now,

@@ -87,6 +87,23 @@ func TestLoadThatSlowsEveryLeaderCausesNoOscillation(t *testing.T) {
 	require.EqualValues(t, 3, c.state.Epoch, "each node has led once")
 }
 
+// A handover that begins at the end of the decision resigns after it.
+func TestHandoverThatOutlastsTheDecisionStartsTheBackoff(t *testing.T) {
+	c := startCluster(t, threeNodes, 1)
+	leader, successor := c.getNode("a1"), c.getNode("b1")
+	leader.slowNodes = ^api.NodeSet(0) // The test resigns instead of the engine.
+	leader.sendDelay = 50 * millisecond
+	probe := &leader.process.lease.succession.probe
+	c.waitUntil("the decision", func() bool { return probe.faster != 0 })
+	c.waitUntil("the end of the decision", func() bool { return probe.faster == 0 })
+	c.runFor(300 * millisecond)
+	resignLeader(c, successor.id)
+	c.waitForLease(2)
+	leader.sendDelay, successor.sendDelay = 0, 50*millisecond
+	c.runFor(successorBackoff - time.Second)
+	require.EqualValues(t, 2, c.state.Epoch)
+}
+
 func TestFailoverStaysInTheLeadersGroup(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startCluster(t, nineNodes, seed)
