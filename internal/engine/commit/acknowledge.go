@@ -22,10 +22,10 @@ func (t *Tracker) acknowledgeDue(l *waitQueue) {
 		l.blocked.PopFront()
 	}
 	t.answerAwaits(l)
-	for _, await := range t.laterAwaits {
-		await.waitQueue.awaits = append(await.waitQueue.awaits, await)
+	if len(l.laterAwaits) > 0 {
+		l.awaits, l.laterAwaits = l.laterAwaits, nil
+		t.deadline = t.now
 	}
-	t.laterAwaits = nil
 }
 
 // tryAnswer reports whether transaction needs no further attention from its wait queue.
@@ -104,9 +104,10 @@ func (t *Tracker) awaitLaterIndex(transaction *Transaction) bool {
 	}
 	t.markAnswered(transaction)
 	t.WaitingCount++
-	t.laterAwaits = append(t.laterAwaits, &Transaction{
+	l := transaction.waitQueue
+	l.laterAwaits = append(l.laterAwaits, &Transaction{
 		Caller: transaction.Caller, Index: index, Version: transaction.Version, Results: transaction.Results,
-		Leader: transaction.Leader, IsReplayed: transaction.IsReplayed, waitQueue: transaction.waitQueue, admittedAt: t.now,
+		Leader: transaction.Leader, IsReplayed: transaction.IsReplayed, waitQueue: l, admittedAt: t.now,
 		admittedStep: transaction.metStep, isContinued: true, continuesWrite: transaction.isWrite, Timer: transaction.Timer,
 	})
 	t.deadline = t.now

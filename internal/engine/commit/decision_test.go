@@ -62,3 +62,24 @@ func TestDecisionWithoutProofNeedsTwoCopiesAfterTheClusterShrinks(t *testing.T) 
 		require.Equal(t, expected, write.State)
 	}
 }
+
+// The write meets the first step, but its decision only the second, so it continues as an await of the decision.
+func TestContinuedWriteIsAnsweredAtOnceBesideAnEarlierWaitQueue(t *testing.T) {
+	f := newFixture(t)
+	f.state.Members[3].Group, f.state.Members[4].Group = "b", "b"
+	f.addWrite(f.compileScope(strictText))
+	f.confirm(allNodes)
+	group := f.compileScope("ALL ORIGIN_GROUP DEGRADE ON (timeout=20ms) TO MAJORITY ORIGIN_GROUP")
+	group.Monitor.Step = 1
+	f.addWrite(group)
+	f.confirm(0b00011)
+	f.advance(11 * time.Millisecond)
+	f.commitProposal()
+
+	write := f.addWrite(group)
+	f.confirm(0b00111)
+	require.Equal(t, Pending, write.State)
+	f.confirm(0b00011)
+	require.NotNil(t, f.findResponse(write))
+	require.Equal(t, "MAJORITY ORIGIN_GROUP", f.findResponse(write).Receipt.Rule)
+}

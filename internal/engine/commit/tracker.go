@@ -58,8 +58,8 @@ type Tracker struct {
 	atRisk deque.Deque[uint64]
 
 	// The remaining fields are scratch state of one Advance.
-	now, deadline               host.Time
-	ready, expired, laterAwaits []*Transaction
+	now, deadline  host.Time
+	ready, expired []*Transaction
 	// bypassing holds a successor once for each aborted predecessor that still counts as its blocker.
 	bypassing []*Transaction
 }

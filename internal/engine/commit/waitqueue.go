@@ -39,7 +39,10 @@ type waitQueue struct {
 	durableDecisionIndex uint64
 	// awaits holds duplicates and AWAIT requests, until a pass has examined and parked them.
 	awaits []*Transaction
-	parked parkedAwaits
+	// laterAwaits holds the requests that this pass has continued. They join awaits after it has answered those: one that
+	// became due without Tracker.markMet would stay parked until its timeout.
+	laterAwaits []*Transaction
+	parked      parkedAwaits
 }
 
 type waitQueueStep struct {
@@ -51,7 +54,7 @@ type waitQueueStep struct {
 }
 
 func (l *waitQueue) isEmpty() bool {
-	return l.waiting.Len()+l.blocked.Len()+len(l.awaits) == 0 && l.parked.isEmpty()
+	return l.waiting.Len()+l.blocked.Len()+len(l.awaits)+len(l.laterAwaits) == 0 && l.parked.isEmpty()
 }
 
 // updateSteps recomputes how far each step is met, and returns the highest such index.
