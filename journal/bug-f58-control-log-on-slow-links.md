@@ -23,6 +23,8 @@ I found the last only in the deterministic test: with the other fixes the script
 | Send a grant's changes as differences | Not built: a format change, and the repetitions were the larger part |
 | Let a slow controller transfer its role | Not built: without the repetitions its queues stay short, and it would need a threshold |
 
+A further cause was found later: see [F212](bug-f212-relayed-copies-of-the-control-log.md).
+
 **Cost.** A follower that lacks several entries after a probe gets them one round trip later. The controller holds up to four snapshots' worth of entries. No format changes.
 
 **Tests.** `TestRestartedMemberRejoinsWhileTheControlLogGrows`, `TestOneSnapshotSufficesOnASlowLink` and `TestControllerLogsARepeatedProposalOnce`.

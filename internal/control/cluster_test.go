@@ -71,6 +71,11 @@ type testNode struct {
 	// receiveRate, unless 0, is the bytes per second of the link to the node, which is busy until receivingUntil.
 	receiveRate    int
 	receivingUntil host.Time
+	// connectionRate, unless 0, is the bytes per second of each connection to the node, which has its own queue.
+	connectionRate      int
+	connectionBusyUntil [api.MaxMembers]host.Time
+	// receivedBytes counts by sender.
+	receivedBytes [api.MaxMembers]int
 	// cpuLoad is what each second adds to cpuTimes, which was read at cpuReadAt.
 	cpuLoad, cpuTimes CPUTimes
 	cpuReadAt         host.Time
@@ -366,6 +371,10 @@ func (p *testProcess) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 				node.receivingUntil = max(node.receivingUntil, c.now) + duration
 				delay += node.receivingUntil - c.now
 			}
+			if node.connectionRate != 0 {
+				delay += target.queueOnConnection(p.owner.id, len(parts[0]))
+			}
+			node.receivedBytes[p.owner.id] += len(parts[0])
 			target.scheduleCall(delay, func() { target.Receive(p.owner.id, channel, parts[0]) })
 		}
 	}

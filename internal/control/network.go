@@ -10,6 +10,10 @@ import (
 type link struct {
 	// heardUntil covers messages from the peer; twoWayUntil also needs the peer to have heard this node.
 	heardUntil, twoWayUntil host.Time
+	// receivingUntil covers the bytes of an incomplete message from the peer.
+	receivingUntil host.Time
+	// unheardUntil says that the peer's last message, by any path, denied that this node reaches it directly.
+	unheardUntil host.Time
 	// relay is the member through which the peer last reached this node.
 	relay      api.NodeID
 	relayUntil host.Time
@@ -30,6 +34,10 @@ type network struct {
 
 func (n *network) observeLink(from, relay api.NodeID, hearsRecipient bool) {
 	peer, until := &n.links[from], n.now+n.options.getLinkTimeout()
+	peer.unheardUntil = until
+	if hearsRecipient {
+		peer.unheardUntil = 0
+	}
 	if relay != api.NoNode {
 		peer.relay = relay
 		peer.relayUntil = until
@@ -51,7 +59,7 @@ func (n *network) getTwoWayPeers() api.NodeSet {
 func (n *network) encodeMessage(to api.NodeID, m *message) []byte {
 	m.clusterHash = n.clusterHash
 	m.incarnation = n.incarnation
-	m.hearsRecipient = n.links[to].heardUntil > n.now
+	m.hearsRecipient = max(n.links[to].heardUntil, n.links[to].receivingUntil) > n.now
 	stamps := &n.stamps.known
 	if m.kind == kindPromise {
 		stamps = &n.stamps.stored.stamps
@@ -79,6 +87,16 @@ func (n *network) sendRouted(to api.NodeID, m message) {
 	}
 	if relay := n.chooseRelay(to); relay != api.NoNode {
 		n.sendDirect(relay, message{kind: kindRelayRequest, value: uint64(to), body: payload})
+	}
+}
+
+// sendLog is sendRouted for entries and snapshots, which need evidence that the direct link is down. A link is also in
+// doubt while it is full, and copies would then keep it full, and overtake the messages that they follow.
+func (n *network) sendLog(to api.NodeID, m message) {
+	if n.links[to].unheardUntil > n.now {
+		n.sendRouted(to, m)
+	} else {
+		n.sendDirect(to, m)
 	}
 }
 

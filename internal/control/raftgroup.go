@@ -64,6 +64,8 @@ type raftGroup struct {
 	// lastJoin is not proposed again before joinAt. Both start anew with each term as the controller.
 	lastJoin metadata.JoinRequest
 	joinAt   host.Time
+	// gapIndexes holds the first index that each follower lacked when it last rejected an append.
+	gapIndexes api.NodeIndexes
 }
 
 // discardingLogger drops the library's messages without formatting them, and keeps its panics.
@@ -222,6 +224,8 @@ func (g *raftGroup) deliverRaft(m *raftpb.Message) {
 		if m.GetType() == raftpb.MsgVote || (m.GetType() == raftpb.MsgVoteResp && !m.GetReject()) {
 			g.resetElectionTimer()
 		}
+	case raftpb.MsgApp, raftpb.MsgSnap:
+		g.network.sendLog(to, envelope)
 	default:
 		g.network.sendRouted(to, envelope)
 	}
@@ -258,6 +262,14 @@ func (g *raftGroup) receiveRaft(from api.NodeID, envelope *message) {
 		if m.GetTerm() >= g.log.term {
 			g.heardAt = g.now
 			g.resetElectionTimer()
+		}
+	case raftpb.MsgAppResp:
+		// The library answers a rejection with every unacknowledged entry, although the missing one may only have been
+		// overtaken. A lost one is reported again, at the latest after the next heartbeat.
+		isGap := m.GetReject() && g.isController() && m.GetTerm() == g.log.term && !g.isProbing(m.GetFrom())
+		if isGap && g.gapIndexes[from] != m.GetRejectHint()+1 {
+			g.gapIndexes[from] = m.GetRejectHint() + 1
+			return
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		// A follower is never ticked, so it ignores candidates until it forgets a silent controller.

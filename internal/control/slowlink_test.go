@@ -70,3 +70,52 @@ func TestControllerLogsARepeatedProposalOnce(t *testing.T) {
 	c.runFor(2 * time.Second)
 	require.Equal(t, lastIndex+1, log.getLastIndex())
 }
+
+// queueOnConnection returns the delay of a message of byteCount, and reports its progress as the transport does.
+func (p *testProcess) queueOnConnection(from api.NodeID, byteCount int) time.Duration {
+	const progressInterval = 100 * millisecond
+	now, busyUntil := p.cluster.now, &p.owner.connectionBusyUntil[from]
+	start := max(*busyUntil, now)
+	*busyUntil = start + time.Duration(byteCount)*time.Second/time.Duration(p.owner.connectionRate)
+	for at := start + progressInterval; at < *busyUntil; at += progressInterval {
+		p.scheduleCall(at-now, func() { p.NoteProgress(from) })
+	}
+	return *busyUntil - now
+}
+
+// requireDirectLog runs action, and requires that member gets little from others than the controller meanwhile.
+func (c *testCluster) requireDirectLog(member *testNode, action func()) {
+	controller := c.getNode(listByRole(c)[0])
+	clear(member.receivedBytes[:])
+	action()
+	otherBytes := 0
+	for _, node := range c.nodes {
+		if node != controller {
+			otherBytes += member.receivedBytes[node.id]
+		}
+	}
+	require.Less(c.t, otherBytes, member.receivedBytes[controller.id]/5)
+}
+
+func TestLogIsNotCopiedThroughOthersToAMemberThatHearsTheController(t *testing.T) {
+	c, member := startBusyCluster(t)
+	member.receiveRate = 0
+	c.runFor(time.Second)
+	member.blocked = member.blocked.With(c.getNode(listByRole(c)[0]).id)
+	c.requireDirectLog(member, func() { c.runFor(2 * time.Second) })
+	require.True(t, c.isCurrent(member))
+}
+
+// The entries that follow the snapshot arrive in one message, which takes longer than the link timeout.
+func TestLargeMessageInTransitSendsNoLogThroughOthers(t *testing.T) {
+	c, slow := startBusyCluster(t)
+	slow.receiveRate, slow.connectionRate = 0, 80_000
+	c.blockLinks("a1 b1 w1", slow.name)
+	c.runFor(2 * time.Second)
+	healLinks(c)
+	c.waitUntil("the snapshot", func() bool { return c.eventCounts["control_snapshot_installed"] > 0 })
+	c.requireDirectLog(slow, func() {
+		c.waitUntil("the lagging member", func() bool { return c.isCurrent(slow) })
+	})
+	require.Equal(t, 1, c.eventCounts["control_snapshot_installed"])
+}

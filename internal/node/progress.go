@@ -8,7 +8,10 @@ import (
 // noteProgress is transport.Config.OnProgress.
 func (n *node) noteProgress(from api.NodeID, channel host.Channel) {
 	switch i := n.instance.Load(); {
-	case i == nil || i.data == nil:
+	case i == nil:
+	case channel == host.ChannelControl:
+		i.controlLoop.Post(func() { i.machines.Control.Node.NoteProgress(from) })
+	case i.data == nil:
 	case channel == host.ChannelReply:
 		i.data.server.NoteReplyProgress(from)
 	case channel == host.ChannelRequest:
