@@ -43,12 +43,7 @@ func (f *fanOut) reviewReachability(now host.Time) {
 		return
 	}
 	f.reviewedAt = now
-	var running api.NodeSet
-	for node := range f.subscribed.All() {
-		if now-f.subscribers[node].heardAt < maxRepairDelay {
-			running = running.With(node)
-		}
-	}
+	running := f.selectRunning(now)
 	for node := range f.progress.nodes.All() {
 		r := &f.reachability[node]
 		r.missed &= running
@@ -60,6 +55,16 @@ func (f *fanOut) reviewReachability(now host.Time) {
 			f.bypassRelays(now, node)
 		}
 	}
+}
+
+// selectRunning returns the subscribers that have confirmed within maxRepairDelay.
+func (f *fanOut) selectRunning(now host.Time) (running api.NodeSet) {
+	for node := range f.subscribed.All() {
+		if now-f.subscribers[node].heardAt < maxRepairDelay {
+			running = running.With(node)
+		}
+	}
+	return running
 }
 
 // selectOverdue returns the relays whose missed shards should have arrived.

@@ -23,6 +23,9 @@ type relayedChunk struct {
 	recipients, relays api.NodeSet
 	// dueAt is when the bytes that were in flight at sentAt should have arrived.
 	sentAt, dueAt host.Time
+	// copiesDueAt is when a relay should have sent each recipient its share of those bytes and of the chunk. It is 0
+	// without a backlog, since the links then have capacity for a needless repair.
+	copiesDueAt host.Time
 	// repaired have been sent the whole chunk directly. forwardedAt is when the last of them was asked to forward it.
 	repaired    api.NodeSet
 	forwardedAt host.Time
@@ -88,6 +91,9 @@ func (f *fanOut) repair(now host.Time, target *subscriber, request *RepairReques
 		return // The shards may still be in a queue, which a repair would lengthen.
 	}
 	failed := (missing.relays &^ request.Senders).Without(target.node)
+	if now < missing.copiesDueAt && !missing.isLostWith(failed&^f.selectRunning(now)) {
+		return // A repair would cost the leader's link and another relay's as much as the copies that are in transit.
+	}
 	f.reachability[target.node].recordMissed(failed, missing.sentAt)
 	// A replica that is slow itself cannot replace a relay, nor prove anything about one.
 	isTimely := f.selectTimely(now, missing.recipients&f.subscribed).Contains(target.node)
