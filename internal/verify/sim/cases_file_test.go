@@ -149,11 +149,12 @@ func TestReportDuringALossyMergeIsUsed(t *testing.T) {
 	s.killNodes("a1,a2")
 	s.network.removeAllFaults()
 	s.waitForLeader(2)
-	s.findNode("a3").start()
 	allowFetches := s.dropMessages(func(m *message) bool {
 		return m.channel == host.ChannelMerge && merge.Kind(m.payload[0]) == merge.KindFetch
 	})
+	// The command goes to a random running node, and a3 would refuse it until it has joined.
 	s.declareLost(s.findNode("a1"))
+	s.findNode("a3").start()
 	s.runFor(2 * time.Second)
 	s.findNode("a2").start()
 	s.runFor(time.Second)
