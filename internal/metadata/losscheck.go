@@ -110,8 +110,9 @@ func (s *State) addFailoverChecks(coverage Coverage) {
 		crashed := coverage
 		crashed.Uncertain &^= coverage.CleanlyStopped
 		check.FollowsCleanStops = len(s.listUnverifiedTables(start.Epoch, crashed)) == 0
+		restartedLeader := api.NodeSet(0).With(start.Leader) & coverage.Uncertain & coverage.Accounted
 		for _, gateway := range check.Gateways {
-			if !gateway.RanOn(coverage.Uncertain) {
+			if !gateway.RanOn(restartedLeader) {
 				check.GatewayIDs = append(check.GatewayIDs, gateway.GatewayID)
 			}
 		}
@@ -163,8 +164,8 @@ func (s *State) listRecoveredTables() []Table {
 	})
 }
 
-// RanOn reports whether the gateway was that of one of nodes. No LossCheck awaits a gateway that has ended with a
-// suspected node's process: every crash of that node would leave a loss record.
+// RanOn reports whether the gateway was that of one of nodes. No LossCheck awaits a gateway that has ended with the
+// process of the epoch's restarted leader: every crash of that node would leave a loss record.
 func (id GatewayID) RanOn(nodes api.NodeSet) bool {
 	return id.Node != api.NoNode && nodes.Contains(id.Node)
 }

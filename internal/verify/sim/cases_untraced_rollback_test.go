@@ -92,6 +92,55 @@ func TestGatewayRevealsARollbackOfTheOnlyCurrentLog(t *testing.T) {
 	s.requireLossBefore(position, false)
 }
 
+// a1 holds the only current log. The gateway of b1 ends with b1, and that of a1 with a1.
+func TestFailoverExemptsOnlyTheGatewayOfTheRestartedLeader(t *testing.T) {
+	for _, fault := range []string{"rollback", "clean stops", "leader crash"} {
+		t.Run(fault, func(t *testing.T) {
+			s := newScenario(t, twoDataNodes)
+			s.confineLog("a1")
+			s.startCall("a1", newWrite("strict", newPut("bookings", "k", "1")))
+			s.runFor(2 * time.Second)
+			require.True(t, s.meetsLogGrant(api.NodeSet(0).With(s.findNode("a1").slot)))
+			commitPut := func(gateway, value string) api.Position {
+				write := newWrite("ALL ORIGIN_GROUP", newPut("bookings", "other", value))
+				return s.requireSuccess(s.startCall(gateway, write)).Receipt.Position
+			}
+			commitPut("a1", "1")
+			commitPut("b1", "2")
+			var position api.Position
+			switch fault {
+			case "rollback":
+				leader := s.findNode("a1")
+				s.runFor(50 * time.Millisecond)
+				leader.setStalled(true, host.QueueControl)
+				s.runFor(5 * time.Millisecond)
+				image := s.takeImage(leader)
+				position = commitPut("b1", "3")
+				s.killNodes("a1,b1")
+				leader.rollBackDisk(image)
+				leader.setStalled(false, host.QueueControl)
+			case "clean stops":
+				for _, n := range s.getNodes("b1,a1") {
+					n.stopCleanly()
+				}
+			default:
+				s.killNodes("a1")
+			}
+			s.network.removeAllFaults()
+			s.startNodes("a1,b1")
+			s.waitForElection(2)
+			require.Zero(t, s.eventCounts["fence_created"])
+			s.runFor(10*time.Minute + 5*time.Second)
+			if fault == "rollback" {
+				s.requireLossBefore(position, true)
+			} else {
+				require.Empty(t, s.state.Losses)
+				require.Empty(t, s.state.LossChecks)
+			}
+		})
+	}
+}
+
 func TestGatewayRevealsSimultaneousImagesOfBothHolders(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.openTableGrant("any_two")
