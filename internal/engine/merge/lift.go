@@ -36,6 +36,7 @@ func (m *Merger) findAwaitedByLift(fence *metadata.Fence, r *resolution) api.Nod
 	if j.isLiftProposed || (len(j.abandoned)+len(j.torn) == 0 && !r.isRefuted()) {
 		return awaited
 	}
+	awaited |= m.findAwaitedSoleHolders(j, fence)
 	suspect := m.listSuspectGrants(r)
 	if r.isRefuted() && len(j.abandoned) == 0 && awaitsFailedNodes(fence, suspect) {
 		// Any data node may hold the missing writes, and no operator has given them up.

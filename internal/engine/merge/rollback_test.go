@@ -55,6 +55,37 @@ func TestFenceRecordsADoubtfulRuleBeforeItsUndecidedWriteIsMerged(t *testing.T) 
 	f.requireMerged(11)
 }
 
+// newTornSoleHolderFixture has an undecided orphan that needs oldLeader, at a version before api.ClusterVersion4.
+func newTornSoleHolderFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	grant, write := &f.getFence().Grants[0], newUndecidedWrite(11, nil)
+	grant.Eligible = api.NodeSet(0).With(oldLeader)
+	grant.Rule = scope.NewRule("ALL ORIGIN_GROUP", grant.Eligible, 1)
+	write.WeakRules = []uint64{grant.Rule.Fingerprint()}
+	f.addOrphan(replica, logentry.Header{FirstIndex: 11}, write)
+	f.nodes[oldLeader].report = Message{DurableIndex: forkIndex, TornEpoch: fencedEpoch}
+	return f
+}
+
+func TestLiftAwaitsTheCopyOnATornSoleHolder(t *testing.T) {
+	// An earlier leader has merged the orphan if lastMerged is 11.
+	for _, lastMerged := range []uint64{0, 11} {
+		f := newTornSoleHolderFixture(t)
+		f.store.lastMerged = lastMerged
+		f.requireWait(oldLeader)
+		f.nodes[oldLeader].report.DurableIndex = f.getLastIndex(false)
+		f.requireLift(11, fencedTable)
+	}
+}
+
+// An expected failure: see journal/bug-f215-floor-before-finalize.md. Correct: no read shows the orphan, because it is
+// not merged before oldLeader has stored it.
+func TestKnownBugF215OrphanIsMergedBelowItsFloorBeforeFinalize(t *testing.T) {
+	f := newTornSoleHolderFixture(t)
+	f.requireWait(oldLeader)
+	f.requireMerged(11)
+}
+
 func TestLossUnderOneGrantMergesNoUndecidedWriteOfAnother(t *testing.T) {
 	const otherTable = fencedTable + 1
 	f := newFixture(t)
