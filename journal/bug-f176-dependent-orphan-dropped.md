@@ -16,6 +16,6 @@ An orphan that restarted nodes can bring to meet its rule may have been acknowle
 A node takes the frames only once its log has passed the fork, because the end of an orphan log also stands for the history below it.
 An `ASYNC` write that had read the undecided one got no receipt in the simulator, since it waits until that decision is safe.
 
-**Cost.** After the crash of all nodes of a weak rule, an unacknowledged orphan commits instead of being dropped, and the fence lasts for one more pass over the orphan log. If such a node fails again meanwhile, the fence awaits it. It needs cluster version 4.
+**Cost.** After the crash of all nodes of a weak rule, an unacknowledged orphan commits instead of being dropped, and the fence lasts for one more pass over the orphan log ([F214](bug-f214-slow-orphan-copy.md) has the measured cost). If such a node fails again meanwhile, the fence awaits it. It needs cluster version 4.
 
 **Tests.** `TestOrphanSurvivesImagesThatLackItsDecision`, `TestWriteWhoseOnlyDecisionIsRolledBackIsMerged` and `TestAppendedOrphansLeaveNoGapAndSurviveARestart`. On real processes both writes were lost in 3 of 3 runs before, and kept in the one run after.

@@ -77,7 +77,11 @@ func (e *Engine) receiveMerge(from api.NodeID, payload []byte) error {
 		e.reporter.HandleFetch(message.Start)
 	case message.Kind == merge.KindCopy:
 		e.log.AppendOrphans(e.view.State.FindFence(message.Start.Epoch), message.Frames)
+	case message.Kind == merge.KindCopyProbe:
+		e.reporter.HandleCopyProbe(message.Start)
 	case e.leader == nil:
+	case message.Kind == merge.KindCopyProbeReply:
+		e.leader.merger.HandleCopyProbeReply(e.host.Now(), from, message.Start)
 	case message.Kind == merge.KindFrames:
 		err = e.leader.merger.HandleFrames(e.host.Now(), from, &message)
 	case message.Kind == merge.KindReport:

@@ -13,8 +13,11 @@ import (
 // a step. As with an intent, the merge waits until those nodes have stored it, after which it has met the step in either
 // case. They cannot get an orphan by catching up, so the job relays the orphan log to them, and the next job merges it.
 // This needs api.ClusterVersion4.
+//
+// A copy may take any time on a slow link or disk, so elapsed time does not show that it is lost. A probe follows it on
+// the same connection, and a node gets no further pass until it has answered one.
 
-// copyRetryInterval is how long a job awaits the reports of the nodes to which it has relayed the orphans.
+// copyRetryInterval is how long a job awaits the reply to a probe, and then that node's report.
 const copyRetryInterval = time.Second
 
 // findCopyTargets ends the selection at an undecided orphan that restarted nodes can bring to meet an unverified grant.
@@ -49,29 +52,54 @@ func (m *Merger) advanceCopy(now host.Time, fence *metadata.Fence, r *resolution
 	switch {
 	case pending == 0:
 		r.job = nil
-	case j.isCopying && j.nextIndex <= j.lastIndex:
+	case j.copyReceivers != 0 && j.nextIndex <= j.lastIndex:
 		j.copyRetryAt = now + copyRetryInterval
 		if !m.fetchOrphans(now, j) {
 			m.start(now, fence)
 		}
 	case now >= j.copyRetryAt:
-		m.host.CountEvent("merge_copies_orphans")
-		j.isCopying, j.holder, j.nextIndex, j.copyRetryAt = true, api.NoNode, j.lastIndex+1, now+copyRetryInterval
+		j.copyReceivers, j.holder, j.nextIndex, j.copyRetryAt = 0, api.NoNode, j.lastIndex+1, now+copyRetryInterval
 		for node := range pending.All() {
-			if m.isResponsive(now, node) {
+			if j.copiesInFlight[node] != 0 {
+				m.sendCopyProbe(j, node)
+			} else if m.isResponsive(now, node) {
+				m.host.CountEvent("merge_copies_orphans")
+				j.copyReceivers = j.copyReceivers.With(node)
 				j.nextIndex = min(j.nextIndex, m.findOrphanEnd(node, fence)+1)
 			}
 		}
+		r.copiedTo |= j.copyReceivers
 	}
 }
 
-// relayFrames sends frames, which the job has fetched, to its pending targets.
+// relayFrames sends frames, which the job has fetched, to its pending copyReceivers.
 func (m *Merger) relayFrames(j *job, frames []logentry.Frame) {
-	if !j.isCopying || len(frames) == 0 {
+	if j.copyReceivers == 0 || len(frames) == 0 {
 		return
 	}
+	j.copyCount++
 	message := Message{Kind: KindCopy, Epoch: m.state.Epoch, Start: api.Position{Epoch: j.fence.Epoch}, Frames: frames}
-	for node := range m.listPendingTargets(j).All() {
+	for node := range (m.listPendingTargets(j) & j.copyReceivers).All() {
 		m.host.Send(node, host.ChannelMerge, message.encode()...)
+		j.copiesInFlight[node] = j.copyCount
+		m.sendCopyProbe(j, node)
+	}
+}
+
+func (m *Merger) sendCopyProbe(j *job, node api.NodeID) {
+	start := api.Position{Epoch: j.fence.Epoch, Index: j.copyCount}
+	probe := Message{Kind: KindCopyProbe, Epoch: m.state.Epoch, Start: start}
+	m.host.Send(node, host.ChannelMerge, probe.encode()...)
+}
+
+// HandleCopyProbeReply allows another pass for from, if the probe with start has followed its last batch.
+func (m *Merger) HandleCopyProbeReply(now host.Time, from api.NodeID, start api.Position) {
+	r := m.resolutions[start.Epoch]
+	if r == nil || r.job == nil {
+		return
+	}
+	if lastBatch := r.job.copiesInFlight[from]; lastBatch != 0 && start.Index >= lastBatch {
+		delete(r.job.copiesInFlight, from)
+		r.job.copyRetryAt = now + copyRetryInterval
 	}
 }

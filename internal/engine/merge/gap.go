@@ -24,12 +24,15 @@ func (m *Merger) listHolders(j *job) (holders api.NodeSet) {
 	return holders
 }
 
-// chooseHolder returns the responsive holder with the longest orphan log, or api.NoNode. It prefers the leader.
+// chooseHolder returns the responsive holder with the longest orphan log, or api.NoNode. It prefers the leader,
+// and avoids the receivers of a copy, which may have lagged because their links are slow.
 func (m *Merger) chooseHolder(now host.Time, j *job) api.NodeID {
 	holder, holderEnd := api.NoNode, uint64(0)
+	copiedTo := m.resolutions[j.fence.Epoch].copiedTo
 	for node := range m.listHolders(j).All() {
 		end := m.findOrphanEnd(node, j.fence)
-		if m.isResponsive(now, node) && (end > holderEnd || (end == holderEnd && holder != m.state.Leader)) {
+		winsTie := holder != m.state.Leader && (node == m.state.Leader || !copiedTo.Contains(node))
+		if m.isResponsive(now, node) && (end > holderEnd || (end == holderEnd && winsTie)) {
 			holder = node
 			holderEnd = end
 		}

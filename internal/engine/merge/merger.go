@@ -63,6 +63,8 @@ type resolution struct {
 	hasGap bool
 	// failedHolders holds the nodes that have been silent since a job needed their orphans.
 	failedHolders api.NodeSet
+	// copiedTo holds the nodes to which any job has relayed orphans.
+	copiedTo api.NodeSet
 	// awaited is the result of GetAwaited at the last UpdateAwaited.
 	awaited       api.NodeSet
 	offersRetryAt host.Time
@@ -85,9 +87,12 @@ type job struct {
 	holder    api.NodeID
 	refetchAt host.Time
 	isMerging bool
-	// isCopying says that the fetched frames go to copyTargets, which are sent them again at copyRetryAt.
-	isCopying   bool
-	copyRetryAt host.Time
+	// copyReceivers holds the copyTargets that get the frames of the current pass. The next pass starts at copyRetryAt.
+	copyReceivers api.NodeSet
+	copyRetryAt   host.Time
+	// copyCount numbers the relayed batches. copiesInFlight maps a node to its last batch until it answers a later probe.
+	copyCount      uint64
+	copiesInFlight map[api.NodeID]uint64
 	// intents holds the writes up to the fork whose decisions may be in the orphan log.
 	intents []storage.Intent
 	// nextIndex is the next orphan to fetch. The log is exhausted when it exceeds lastIndex.
@@ -358,6 +363,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	}
 	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
 	j.gaps, j.logs, j.abandoned = map[uint64]api.NodeSet{}, m.listLogs(fence), abandoned
+	j.copiesInFlight = map[api.NodeID]uint64{}
 	j.undeclared, j.torn = m.listUndeclaredGrants(fence, abandoned), torn
 	j.doubtful, j.unverified = fence.ListDoubtfulGrants(coverage), fence.ListUnverifiedGrants(coverage)
 	if m.state.GetClusterVersion() >= api.ClusterVersion4 {

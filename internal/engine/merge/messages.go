@@ -14,10 +14,12 @@ type Kind uint8
 
 // Message kinds.
 const (
-	KindReport Kind = iota + 1 // To the leader: every field but Start and Frames.
-	KindFetch                  // To a holder: Start.
-	KindFrames                 // To the leader: Incarnation, Start and Frames.
-	KindCopy                   // To a node that must add Frames to its orphan log of Start.Epoch.
+	KindReport         Kind = iota + 1 // To the leader: every field but Start and Frames.
+	KindFetch                          // To a holder: Start.
+	KindFrames                         // To the leader: Incarnation, Start and Frames.
+	KindCopy                           // To a node that must add Frames to its orphan log of Start.Epoch.
+	KindCopyProbe                      // To that node: Start, whose Index numbers the last KindCopy.
+	KindCopyProbeReply                 // To the leader, once no earlier KindCopy is pending: the probe's Start.
 )
 
 // cleanStopFlag is Message.FollowsCleanStop in the first byte. It needs api.ClusterVersion4.

@@ -49,6 +49,13 @@ func (r *Reporter) Report(now host.Time, report Message) {
 	}
 }
 
+// HandleCopyProbe replies after the pending appends to the orphan logs.
+func (r *Reporter) HandleCopyProbe(start api.Position) {
+	reply := r.template
+	reply.Kind, reply.Start = KindCopyProbeReply, start
+	r.host.Run(host.QueueLog, func() {}, func() { r.host.Send(r.leader, host.ChannelMerge, reply.encode()...) })
+}
+
 // HandleFetch sends the leader a part of an orphan log. Fetches that are repeated during a slow read share its reply.
 func (r *Reporter) HandleFetch(start api.Position) {
 	if r.pendingReads[start] {

@@ -26,3 +26,19 @@ func TestAppendedOrphansLeaveNoGapAndSurviveARestart(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, areSameFrames(frames[1:], orphans), "%d orphans", len(orphans))
 }
+
+// An expected failure: see journal/bug-f214-slow-orphan-copy.md. Correct: an append writes no earlier frame again.
+func TestKnownBugF214EachAppendRewritesTheOrphanLog(t *testing.T) {
+	frames := newRecordSizedFrames(4)
+	log := openLog(t, "/log", getTestOptions(vfs.NewMem()))
+	paths := map[string]bool{}
+	for offset := range frames {
+		_, err := log.AppendOrphans(frames[0].FirstIndex-1, frames[offset:offset+1])
+		require.NoError(t, err)
+		orphans, err := log.ReadOrphans(1, 0, math.MaxInt)
+		require.NoError(t, err)
+		require.True(t, areSameFrames(frames[:offset+1], orphans))
+		paths[log.orphans[1].path] = true
+	}
+	require.Len(t, paths, len(frames), "each append has copied the orphan log to a new file")
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
@@ -152,6 +153,46 @@ func TestMergeCompletesOnASlowLink(t *testing.T) {
 	timeout := time.Duration(2.5 * writeCount * valueBytes / bytesPerSecond * float64(time.Second))
 	require.True(t, s.waitUntil(timeout, func() bool { return len(s.state.Fences) == 0 }))
 	require.EqualValues(t, writeCount, s.eventCounts["orphan_merged"])
+}
+
+// a3 lacks the orphan log, whose last write is undecided and needs a3.
+func TestOrphanLogCrossesTheSlowLinkOfACopyTargetOnce(t *testing.T) {
+	const writeCount, valueBytes, bytesPerSecond = 8, 512 << 10, 1e6
+	s := newScenario(t, threeByThree)
+	s.commitWrite("ALL (a)", newPut("events", "k", "1"))
+	s.commitWrite("MAJORITY (a)", newPut("events", "k", "1"))
+	s.confineLog("a1,a2")
+	s.killNodes("a3")
+	for number := range writeCount {
+		value := make([]byte, valueBytes)
+		for i := range value {
+			value[i] = 'a' + byte(s.random.IntN(26))
+		}
+		s.commitWrite("MAJORITY (a)", newPut("events", fmt.Sprint("k", number), string(value)))
+	}
+	s.startCall("a1", newWrite("ALL (a)", newPut("events", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	s.killNodes("a1,a2")
+	s.network.removeAllFaults()
+	s.waitForLeader(2)
+	target := s.findNode("a3")
+	t.Cleanup(s.network.limitBandwidth(target, bytesPerSecond))
+	var receivedBytes, sentBytes int
+	s.dropMessages(matchChannels(func(m *message) bool {
+		if m.receiver == target {
+			receivedBytes += len(m.payload)
+		} else if m.sender == target.process {
+			sentBytes += len(m.payload)
+		}
+		return false
+	}, host.ChannelMerge))
+	s.startNodes(originNodes)
+	require.True(t, s.waitUntil(2*time.Minute, func() bool { return len(s.state.Fences) == 0 }))
+	s.requireLift()
+	assert.Less(t, receivedBytes, (writeCount+1)*valueBytes, "a copy is repeated while it is in flight")
+	assert.Less(t, sentBytes, valueBytes, "the merge fetches from a3")
+	require.Positive(t, s.eventCounts["orphans_copied"])
+	s.requireValue("events", "k", "2")
 }
 
 func TestExpiredFenceGivesARunningNodeItsTimeoutUnderEachLeader(t *testing.T) {

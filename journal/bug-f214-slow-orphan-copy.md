@@ -1,0 +1,23 @@
+# F214: one undecided orphan prolonged a fence beside a slow replica
+
+**Found by** a model-written test of the fix for [F176](bug-f176-dependent-orphan-dropped.md), on real processes.
+
+**How it showed.** A restarted node on a link of 2 MB/s had to store an orphan log of 32 MiB. The fence lasted 69 s, and 2 s without the undecided write. Nothing was lost.
+
+| Cause | Fix |
+|---|---|
+| The leader sent the remainder again a second after its last fetch, behind the copies that were still in flight | A probe follows each batch on the same connection. The node answers it after its pending appends, and gets no further pass before that |
+| The merge then fetched from the last of the equally long logs, which could be the slow node's | Among those it avoids the receivers of a copy |
+| `wal.AppendOrphans` rewrites the whole orphan file for each batch of 4 MiB | **Open** |
+
+A longer timeout was not tried: no timeout fits every link, as in [F52](bug-f52-merge-on-slow-link.md).
+
+**Result.** In the simulator, with a log of 4 MiB and 1 MB/s, the node was sent 29 MB and sent 10 MB back. Now it is sent under 4.8 MB, and the merge fetches nothing from it. On real processes the fence above lasted 38 s (one run, on a loaded machine).
+That is two transfers: the orphans before the undecided one are merged first, so they reach the node through the log too.
+
+**What remains.** The rewrites are quadratic: a node wrote 2.9 GiB for an orphan log of 120 MiB before this change, which does not address them. An orphan file is only ever replaced whole, so appending in place needs recovery from a torn append. That was not attempted.
+During the copy, `status` advises restarting or reconnecting the node that is receiving it.
+
+**Cost.** Two message kinds, in cluster version 4 only.
+
+**Tests.** `TestOrphanLogCrossesTheSlowLinkOfACopyTargetOnce`. `TestKnownBugF214EachAppendRewritesTheOrphanLog` is an expected failure.
