@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -47,7 +48,15 @@ func TestRestoreToATimeRefusesWhileTwoClocksDisagree(t *testing.T) {
 	o.runCommand("put", "bookings", "k", "mistake")
 	require.NoError(t, cluster.InjectFault("start", replicas[1]))
 	export := []string{"export", "bookings", "--archive", archive}
-	o.waitForSuccess(append(export, "--to-time", takeTime())...)
+	// The clocks disagree until the leader has heard the third one, which can follow that node's start.
+	laterTime := takeTime()
+	require.Eventually(t, func() bool {
+		output, err := o.newCommand(t.Context(), append(export, "--to-time", laterTime)).CombinedOutput()
+		if strings.Contains(string(output), "clocks disagreed") {
+			laterTime = takeTime()
+		}
+		return err == nil
+	}, testTimeout, pollInterval)
 	require.NoError(t, stopArchiver(syscall.SIGTERM))
 
 	require.Contains(t, o.runCommand(append(export, "--to-time", agreedTime)...), "good")
