@@ -382,3 +382,28 @@ func TestSimultaneousCleanStopsLeaveNoLossRecord(t *testing.T) {
 	require.Empty(t, s.state.Losses)
 	require.Empty(t, s.state.LossChecks)
 }
+
+// An expected failure: see journal/bug-f216-clean-restart-hides-a-rollback.md. The gateway of e1 never reports.
+// Correct: a possible loss is recorded also if a1 stops cleanly between its rollback and the lift.
+func TestKnownBugF216CleanRestartBehindAFenceHidesARollback(t *testing.T) {
+	for _, restartsCleanly := range []bool{false, true} {
+		t.Run(fmt.Sprint("restartsCleanly=", restartsCleanly), func(t *testing.T) {
+			s := newScenario(t, topology{5, 1, false})
+			s.rollBackAcknowledgedWrite("e1", "a1")
+			s.killNodes("e1")
+			s.waitForLeader(2)
+			allowReports := s.blockChannel("a1", host.ChannelMerge)
+			s.startNodes("a1,e1")
+			s.runFor(2 * time.Second)
+			require.NotEmpty(t, s.state.Fences)
+			if restartsCleanly {
+				s.findNode("a1").stopCleanly()
+			}
+			allowReports()
+			s.restartUntilLifted("a1")
+			s.runFor(10*time.Minute + 5*time.Second)
+			s.requireValue("events", "k", "1")
+			require.Equal(t, restartsCleanly, len(s.state.Losses) == 0)
+		})
+	}
+}
