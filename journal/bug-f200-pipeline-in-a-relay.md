@@ -8,7 +8,7 @@
 
 **Fix.** The relay dates its own input, from the last system call that found its TCP socket empty. It stores that time in shared memory, only while the pair is empty, and the successor loads it before each read.
 Every time is now taken before its system call, so a pause at any instruction makes input look older, never newer. The relay reads an idle socket once a second, which keeps the time recent enough to apply a former leader's refusals too.
-The mark follows its connection through later takeovers. A plain connection's time moves with it as well.
+[F218](bug-f218-mark-of-a-full-relay.md) later made the mark advance under back pressure too. The mark follows its connection through later takeovers. A plain connection's time moves with it as well.
 
 A relay of release 0.3.0 has no mark, and a successor of that release drops it. All input of such a connection counts from the takeover. When that refuses a write, the connection closes after its replies, so that the retry gets a direct one.
 

@@ -76,7 +76,9 @@ type connection struct {
 	isImported        bool
 	// isBufferFull says that TLS may hold more than the last read has returned. isRelayed marks a predecessor's socket.
 	isBufferFull, isRelayed bool
-	admission               admissionState
+	// hasTrailingInput says that an alert or an incomplete TLS record may follow the plain text of the last read.
+	hasTrailingInput bool
+	admission        admissionState
 	// worker is the poller's goroutine while that acts as the reader, and otherwise nil.
 	worker *pollWorker
 	// readsBeforePolling is the number of small reads after which the connection enters the poller.

@@ -89,7 +89,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	if len(d.arguments) == 0 {
 		return size, nil
 	}
-	d.isLastInput = size == len(input) && !c.isBufferFull
+	d.isLastInput = size == len(input) && !c.isBufferFull && !c.hasTrailingInput
 	c.activity.commandCount.Add(1)
 	specification := findCommand(d.arguments[0])
 	if accessErr != nil && specification.isAdmin {

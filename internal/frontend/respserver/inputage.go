@@ -108,7 +108,7 @@ func (c *connection) closeIfUndated(call *gateway.Call) {
 func (s *socket) HasClosed() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.descriptor < 0 || hasPeerClosed(s.descriptor)
+	return s.descriptor < 0 || s.hasInputEnded.Load() || hasPeerClosed(s.descriptor)
 }
 
 // httpPeer implements gateway.Peer. The end of a request's context follows a close too late to stop a renewal.

@@ -3,6 +3,7 @@ package respserver
 import (
 	"cmp"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -95,6 +96,10 @@ func (c *connection) readCommands() (err error) {
 		}
 		filled := len(buffer.data) == cap(buffer.data)
 		c.isBufferFull = filled
+		c.hasTrailingInput = readErr != nil || c.socket.records.isInsideRecord()
+		if errors.Is(readErr, io.EOF) {
+			c.socket.hasInputEnded.Store(true)
+		}
 		consumed, err := c.dispatchInput(buffer.data)
 		if err = cmp.Or(err, readErr); err != nil {
 			if errors.Is(err, interruptedError{}) {

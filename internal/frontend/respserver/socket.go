@@ -3,6 +3,7 @@ package respserver
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math"
@@ -36,6 +37,8 @@ type socket struct {
 	// Conn supplies the addresses.
 	net.Conn
 	readingStopped, isInterrupted atomic.Bool
+	// hasInputEnded says that the reader has seen io.EOF. TLS reports that for a close_notify, which needs no FIN.
+	hasInputEnded atomic.Bool
 	// connection is charged for the backlog.
 	connection *connection
 	// backlogBytes includes the chunk being written. It is positive exactly while drainBacklog runs.
@@ -50,6 +53,10 @@ type socket struct {
 	// emptyAt precedes the last system call that found or left no input in the kernel. arrivedAfter is the value that it
 	// had before the last call with any input, and so precedes that input. Both are 0 until there is such a call.
 	emptyAt, arrivedAfter host.Time
+	// checkpoint advances emptyAt in a relay whose socket stays full.
+	checkpoint arrivalCheckpoint
+	// records stays zero without TLS.
+	records recordTracker
 	// skipsWait makes Read behave as if the socket were polled.
 	skipsWait bool
 	// prefix is input that has been read from descriptor but not parsed, of a connection that changes its process.
@@ -137,9 +144,18 @@ func (s *socket) readDescriptor(read func(int, []byte) (int, error), descriptor 
 	count, err := read(descriptor, buffer)
 	if count > 0 {
 		s.arrivedAfter = s.emptyAt
+		if _, isSecure := c.stream.(*tls.Conn); isSecure {
+			s.records.observeInput(buffer[:count])
+		}
 	}
 	if (err == nil && count < len(buffer)) || errors.Is(err, syscall.EAGAIN) {
 		s.emptyAt = startedAt
+	} else if err == nil && s.wasResumed {
+		readOffset := s.readBytes + int64(count)
+		next := arrivalCheckpoint{offset: readOffset + int64(countUnreadBytes(descriptor)), arrivedAfter: startedAt}
+		if arrivedAfter, isReached := s.checkpoint.advance(readOffset, next); isReached {
+			s.emptyAt = max(s.emptyAt, arrivedAfter)
+		}
 	}
 	if count == 0 && err == nil {
 		err = io.EOF

@@ -57,8 +57,8 @@ type Stream interface {
 	CloseWrite() error
 	// GetArrivalTime returns a time before which no byte of the last Read had arrived.
 	GetArrivalTime() time.Time
-	// UpdateArrivalMark follows a Read. The successor must have read the bytes of all earlier ones.
-	UpdateArrivalMark()
+	// UpdateArrivalMark follows a Read. The successor must have read all but queuedBytes of the earlier ones.
+	UpdateArrivalMark(queuedBytes int)
 }
 
 // ExportedConnection is the argument of an ExportFunc.
@@ -136,8 +136,8 @@ func (c *connection) exportConnection() {
 		c.socket.resumeReading()
 		c.socket.emptyAt, c.socket.arrivedAfter = c.drainedAt, c.drainedAt
 		if exported.ArrivalMark, markErr = c.server.arrivalTables.allocateMark(); markErr == nil {
-			exported.PlainText = plainTextStream{secure, c, exported.ArrivalMark}
-			exported.PlainText.UpdateArrivalMark()
+			exported.PlainText = &plainTextStream{Conn: secure, connection: c, mark: exported.ArrivalMark}
+			exported.PlainText.UpdateArrivalMark(0)
 		} else {
 			c.server.logger.Warn("closing a TLS connection that cannot be relayed", "error", markErr)
 		}
@@ -186,13 +186,17 @@ type plainTextStream struct {
 	*tls.Conn
 	connection *connection
 	mark       ArrivalMark
+	// The last Read has returned the plain text from chunkOffset to readBytes.
+	chunkOffset, readBytes int64
+	checkpoint             arrivalCheckpoint
 }
 
-func (s plainTextStream) Read(buffer []byte) (int, error) {
+func (s *plainTextStream) Read(buffer []byte) (int, error) {
 	defer s.connection.noteBlock() // The caller may block before it reads again.
 	for {
 		_ = s.connection.socket.SetReadDeadline(time.Now().Add(idleReadInterval)) // On a closed socket the read fails too.
 		count, err := s.Conn.Read(buffer)
+		s.chunkOffset, s.readBytes = s.readBytes, s.readBytes+int64(count)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
@@ -203,18 +207,21 @@ func (s plainTextStream) Read(buffer []byte) (int, error) {
 }
 
 // UpdateArrivalMark relies on TLS reading the socket only when it holds no complete record.
-func (s plainTextStream) UpdateArrivalMark() {
-	s.mark.getValue().Store(s.connection.server.convertToSystemTime(s.connection.socket.arrivedAfter))
+func (s *plainTextStream) UpdateArrivalMark(queuedBytes int) {
+	next := arrivalCheckpoint{offset: s.chunkOffset, arrivedAfter: s.connection.socket.arrivedAfter}
+	if arrivedAfter, isReached := s.checkpoint.advance(s.chunkOffset-int64(queuedBytes), next); isReached {
+		s.mark.getValue().Store(s.connection.server.convertToSystemTime(arrivedAfter))
+	}
 }
 
-func (s plainTextStream) GetArrivalTime() time.Time { return s.connection.inputAge.arrivedAfter }
+func (s *plainTextStream) GetArrivalTime() time.Time { return s.connection.inputAge.arrivedAfter }
 
-func (s plainTextStream) Write(data []byte) (int, error) {
+func (s *plainTextStream) Write(data []byte) (int, error) {
 	defer s.connection.socket.waitForEmptyBacklog()
 	return s.Conn.Write(data)
 }
 
-func (s plainTextStream) CloseWrite() error {
+func (s *plainTextStream) CloseWrite() error {
 	err, socket := s.Conn.CloseWrite(), &s.connection.socket
 	socket.waitForEmptyBacklog()
 	socket.mutex.Lock()
@@ -222,7 +229,7 @@ func (s plainTextStream) CloseWrite() error {
 	return errors.Join(err, syscall.Shutdown(socket.descriptor, syscall.SHUT_WR))
 }
 
-func (s plainTextStream) Close() error {
+func (s *plainTextStream) Close() error {
 	s.connection.closeSocket()
 	return nil
 }

@@ -134,8 +134,8 @@ type timedWriter struct {
 }
 
 func (w timedWriter) Write(data []byte) (int, error) {
-	if hasPeerReadAll(w.connection) {
-		w.source.UpdateArrivalMark()
+	if queuedBytes, isKnown := countQueuedBytes(w.connection); isKnown {
+		w.source.UpdateArrivalMark(queuedBytes)
 	}
 	_ = w.connection.SetWriteDeadline(w.source.GetArrivalTime().Add(w.maxWait)) // It fails only if the write does.
 	return w.connection.Write(data)

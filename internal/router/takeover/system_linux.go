@@ -20,13 +20,14 @@ func getPeerCredentials(connection *net.UnixConn) (pid, uid int, err error) {
 	return int(credentials.Pid), int(credentials.Uid), nil
 }
 
-// hasPeerReadAll reports whether no byte that was written to connection is unread.
-func hasPeerReadAll(connection *net.UnixConn) (isRead bool) {
+// countQueuedBytes returns the memory of the writes to connection that its peer has not read completely. That is an
+// upper bound of the unread bytes.
+func countQueuedBytes(connection *net.UnixConn) (queuedBytes int, isKnown bool) {
 	if raw, err := connection.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed connection.
 			count, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
-			isRead = err == nil && count == 0
+			queuedBytes, isKnown = count, err == nil
 		})
 	}
-	return isRead
+	return queuedBytes, isKnown
 }

@@ -15,4 +15,4 @@ const (
 
 func getPeerCredentials(*net.UnixConn) (pid, uid int, err error) { return 0, 0, errors.ErrUnsupported }
 
-func hasPeerReadAll(*net.UnixConn) bool { return false }
+func countQueuedBytes(*net.UnixConn) (queuedBytes int, isKnown bool) { return 0, false }
