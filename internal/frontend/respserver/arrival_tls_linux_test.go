@@ -98,7 +98,7 @@ func TestWriteIsNotDatedByLaterBytesThatTLSHasRead(t *testing.T) {
 				return len(m.inbox) == 1
 			}, time.Minute, time.Millisecond)
 			c.socket.stopReading()
-			<-result
+			require.Error(t, <-result)
 			require.Equal(t, name != "nothing", m.inbox[0].call.UnreadSince != 0)
 		})
 	}
