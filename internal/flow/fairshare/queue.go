@@ -94,7 +94,14 @@ func (q *Queue) newRelease() func() {
 		return q.releaseSlot
 	}
 	earliestRelease := time.Now().Add(q.MinHoldTime)
-	return func() { time.AfterFunc(time.Until(earliestRelease), q.releaseSlot) }
+	return func() {
+		// In a synctest bubble, concurrent timers that are already due can crash Go 1.26's race detector.
+		if remaining := time.Until(earliestRelease); remaining > 0 {
+			time.AfterFunc(remaining, q.releaseSlot)
+		} else {
+			q.releaseSlot()
+		}
+	}
 }
 
 func (q *Queue) takeSlotOrEnqueue(owner Owner, wake func()) *list.Element {
