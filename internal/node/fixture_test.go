@@ -181,12 +181,16 @@ func findRoles(nodes []*testNode) (leader, replica *testNode) {
 }
 
 func (n *testNode) tryCommand(arguments ...string) (resp.Value, error) {
+	return n.tryCommandWithin(testTimeout, arguments...)
+}
+
+func (n *testNode) tryCommandWithin(timeout time.Duration, arguments ...string) (resp.Value, error) {
 	connection, err := new(net.Dialer).DialContext(n.t.Context(), "tcp", n.member.ClientAddress)
 	if err != nil {
 		return resp.Value{}, err
 	}
 	defer func() { _ = connection.Close() }()
-	require.NoError(n.t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(n.t, connection.SetDeadline(time.Now().Add(timeout)))
 	if n.user != "" {
 		if _, err := exchangeCommand(connection, "AUTH", n.user, n.password); err != nil {
 			return resp.Value{}, err

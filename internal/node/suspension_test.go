@@ -51,7 +51,7 @@ func startSuspendingCluster(nodes []*testNode) *suspendingCluster {
 func (n *testNode) startCommand(arguments ...string) <-chan resp.Value {
 	replies := make(chan resp.Value, 1)
 	go func() {
-		reply, _ := n.tryCommand(arguments...)
+		reply, _ := n.tryCommandWithin(time.Minute+testTimeout, arguments...) // It must outlast waitingScope.
 		replies <- reply
 	}()
 	return replies
