@@ -11,6 +11,6 @@ While they are equal there is no second attempt, so a partition of a `dial_addre
 Observing the removals in a wiped node's first state was rejected: it would not cover a start after the addition.
 
 **Cost.** Until the file is updated, a connection to such a name takes up to 150 ms longer. Nodes dial a moved member's old address while its new one does not answer.
-Links check the cluster ID there; calls check only the name and, with TLS, the certificate.
+Links check the cluster ID there, and since [F220](bug-f220-probe-of-another-cluster.md) so do calls.
 
 **Tests.** `TestRemovedNameIsAddedAtAnotherAddress` in `internal/node`, and `TestFallbackAddressServesIfTheFirstIsClosedSilentOrOfAnotherNode` in `internal/transport`.

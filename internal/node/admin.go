@@ -92,7 +92,9 @@ func (n *node) callMember(ctx context.Context, member *metadata.Member, request 
 	if member.Name == n.self.Name {
 		addresses[member.Name] = n.self.PeerAddress
 	}
-	return <-n.newCaller().callNodes(ctx, addresses, request, probeTimeout)
+	c := n.newCaller()
+	c.clusterID = n.discovery.membership.Load().ClusterID
+	return <-c.callNodes(ctx, addresses, request, probeTimeout)
 }
 
 func (n *node) answerDigestCall(request *callRequest) api.ReplicaDigest {

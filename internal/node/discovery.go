@@ -110,6 +110,8 @@ func (d *discovery) isReserved() bool {
 type caller struct {
 	name string
 	tls  *tls.Config
+	// clusterID is empty if a node of any cluster may answer.
+	clusterID string
 	// fallbackAddresses holds the results of getFallbackAddress, by name.
 	fallbackAddresses map[string]string
 }
@@ -133,7 +135,8 @@ func (c caller) callNodes(
 			data, err := json.Marshal(request)
 			if err == nil {
 				target := transport.Peer{Name: name, Address: address}
-				data, err = transport.CallWithFallback(ctx, c.tls, c.name, target, c.fallbackAddresses[name], data)
+				data, err = transport.CallWithFallback(ctx, c.tls, c.clusterID, c.name, target,
+					c.fallbackAddresses[name], data)
 			}
 			if result.err = err; err == nil {
 				result.err = json.Unmarshal(data, &result.callResponse)

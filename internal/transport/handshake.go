@@ -229,17 +229,18 @@ func newPeerTLSConfig(identity *tls.Config) *tls.Config {
 // Call sends one non-empty request from the node named caller to target's Config.HandleCall, and returns
 // the response. It needs no cluster ID, so it also serves nodes that have none. identity is as Config.TLS.
 func Call(ctx context.Context, identity *tls.Config, caller string, target Peer, request []byte) ([]byte, error) {
-	return CallWithFallback(ctx, identity, caller, target, "", request)
+	return CallWithFallback(ctx, identity, "", caller, target, "", request)
 }
 
 // CallWithFallback is Call that also tries fallbackAddress, unless that is empty. If both addresses reach target, it may
-// receive request twice.
+// receive request twice. Unless clusterID is empty, a node of another cluster refuses the call.
 func CallWithFallback(
-	ctx context.Context, identity *tls.Config, caller string, target Peer, fallbackAddress string, request []byte,
+	ctx context.Context, identity *tls.Config, clusterID, caller string, target Peer, fallbackAddress string,
+	request []byte,
 ) ([]byte, error) {
 	d := dialer{
 		address: target.Address, fallbackAddress: fallbackAddress, tls: identity,
-		hello: hello{From: Peer{Name: caller}, To: target.Name, Request: request},
+		hello: hello{ClusterID: clusterID, From: Peer{Name: caller}, To: target.Name, Request: request},
 	}
 	connection, err := d.dial(ctx)
 	if err != nil {

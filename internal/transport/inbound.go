@@ -121,24 +121,31 @@ func (t *Transport) handleHello(stream net.Conn, request *hello) (response []byt
 	if err := checkRelease(request.Release); err != nil {
 		return nil, err
 	}
-	if len(request.Request) > 0 {
-		return t.config.HandleCall(request.From.Name, request.Request)
+	if err := t.admitHello(request); err != nil || len(request.Request) == 0 {
+		return nil, err
 	}
+	return t.config.HandleCall(request.From.Name, request.Request)
+}
+
+// admitHello accepts a call unless both sides name a cluster, and those differ.
+func (t *Transport) admitHello(request *hello) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
+	case len(request.Request) > 0 && (request.ClusterID == "" || t.clusterID == "" || request.ClusterID == t.clusterID):
+		return nil
 	case t.clusterID == "":
-		return nil, fmt.Errorf("node %q has not joined a cluster yet", t.config.Name)
+		return fmt.Errorf("node %q has not joined a cluster yet", t.config.Name)
 	case request.ClusterID != t.clusterID:
-		return nil, fmt.Errorf("node %.64q belongs to cluster %.64q, but node %q belongs to cluster %q", request.From.Name,
+		return fmt.Errorf("node %.64q belongs to cluster %.64q, but node %q belongs to cluster %q", request.From.Name,
 			request.ClusterID, t.config.Name, t.clusterID)
 	case request.Settings != t.config.Settings:
-		return nil, fmt.Errorf("node %.64q has %.64q, but node %q has %q; they must be equal", request.From.Name,
+		return fmt.Errorf("node %.64q has %.64q, but node %q has %q; they must be equal", request.From.Name,
 			request.Settings, t.config.Name, t.config.Settings)
 	case request.From.ID >= api.MaxMembers || request.From.ID == t.self.ID || request.Channel >= host.ConnectionCount:
-		return nil, fmt.Errorf("invalid node ID %d or channel %d", request.From.ID, request.Channel)
+		return fmt.Errorf("invalid node ID %d or channel %d", request.From.ID, request.Channel)
 	}
-	return nil, t.admitPeer(request.From)
+	return t.admitPeer(request.From)
 }
 
 // reportRelease ignores a call, which a tool of another release may make under a member's name.

@@ -252,7 +252,8 @@ func TestFallbackAddressServesIfTheFirstIsClosedSilentOrOfAnotherNode(t *testing
 		joinNodes(a, b)
 		a.Send(b.peer.ID, host.ChannelControl, []byte("message"))
 		require.Equal(t, "message", string(b.receiveMessage(t).payload))
-		response, err := CallWithFallback(t.Context(), nil, "a", Peer{Name: "b", Address: address}, b.peer.Address, []byte("?"))
+		response, err := CallWithFallback(t.Context(), nil, "", "a", Peer{Name: "b", Address: address}, b.peer.Address,
+			[]byte("?"))
 		require.NoError(t, err)
 		require.Equal(t, "a:?", string(response))
 	}
