@@ -12,6 +12,6 @@ even without the change below. But the simulator showed the same false record af
 **Fix.** A node's report to the merge says whether it has started from a clean stop. If only such nodes are suspected, a silent gateway ends the loss check without a record. One that reports a missing write still causes a record.
 The oracle now requires a crash, a disk fault, `declare-lost` or an expired fence for every record. Its excuse for a write below its floor now needs a record that names that write.
 
-**What remains.** An image of a cleanly stopped node that no stamp refutes, beside a gateway that has ended, leaves no record: the disks equal those after a shutdown. So does a rollback that the node follows with a clean stop before the fence lifts. It needs cluster version 4.
+**What remains.** An image of a cleanly stopped node that no stamp refutes, beside a gateway that has ended, leaves no record: the disks equal those after a shutdown. So did a rollback that the node followed with a clean stop before the fence lifted ([F216](bug-f216-clean-restart-hides-a-rollback.md)). It needs cluster version 4.
 
 **Test.** `TestSimultaneousCleanStopsLeaveNoLossRecord`. With the timeout cut to 3 s, three simultaneous shutdowns each of three and of nine data nodes left no record on real processes.

@@ -19,6 +19,8 @@ import (
 type cleanStop struct {
 	// recorder holds one peer.
 	recorder api.NodeSet
+	// crashRecoveryEpoch is metadata.View.CrashRecoveryEpoch.
+	crashRecoveryEpoch uint64
 	// The proof holds only while the membership is the one on the disk.
 	membershipVersion uint64
 	voters            api.NodeSet
@@ -40,13 +42,25 @@ func (n *Node) RecordCleanStop() error {
 	last.stamps[n.self] = metadata.Stamp{Run: n.run, Counter: contents.stamp.stamps[n.self].Counter + 1}
 	// The peer that was heard last is the likeliest to be running at the next start.
 	last.recorder = n.network.selectLastHeard(contents.replicated.State.GetVoters())
+	if n.latest.State.GetClusterVersion() >= api.ClusterVersion4 {
+		last.crashRecoveryEpoch = n.check.getCrashRecoveryEpoch()
+	}
 	return n.config.Disk.Save(RecordStamp, n.encodeFormat(last.encode()))
+}
+
+// getCrashRecoveryEpoch returns the next process's metadata.View.CrashRecoveryEpoch. Catching up restores the history,
+// but no orphan log, so a clean stop must not erase a crash.
+func (c *diskCheck) getCrashRecoveryEpoch() uint64 {
+	if c.cleanStop.recorder != 0 {
+		return c.cleanStop.crashRecoveryEpoch
+	}
+	return c.logReport.CompleteEpoch
 }
 
 // isLogComplete reports whether the data log holds every entry of the history that an earlier process confirmed.
 func (c *diskCheck) isLogComplete() bool {
 	self := c.membership.GetMember(c.self)
-	return c.logReport.IsComplete || c.isIntact || (self != nil && self.Witness)
+	return c.logReport.CompleteEpoch != 0 || c.isIntact || (self != nil && self.Witness)
 }
 
 // confirmsCleanStop reports whether peers, which have not refuted the stamp, include one that would know of any

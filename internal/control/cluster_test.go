@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -329,7 +330,8 @@ func (p *testProcess) scheduleCall(delay time.Duration, call func()) {
 			return
 		}
 		call()
-		p.logReport.IsComplete = p.detector.promisedEpoch != 0 // The log catches up with the first heartbeat.
+		// The log catches up with the first heartbeat.
+		p.logReport.CompleteEpoch = cmp.Or(p.logReport.CompleteEpoch, p.detector.promisedEpoch)
 		deadline := p.Advance()
 		if deadline <= c.now {
 			require.Fail(c.t, "Advance returned a past deadline")

@@ -135,7 +135,7 @@ func (n *Node) restoreFromDisk(contents *diskContents) error {
 	n.group.sequence = record.sequence
 	n.check.query.FoundStamp = stamp.stamps[n.self]
 	if state := n.latest.State; state != nil {
-		n.check.cleanStop = cleanStop{stamp.recorder, state.MembershipVersion, state.GetVoters()}
+		n.check.cleanStop = cleanStop{stamp.recorder, stamp.crashRecoveryEpoch, state.MembershipVersion, state.GetVoters()}
 	}
 	return nil
 }
@@ -300,7 +300,7 @@ func (n *Node) publishView() {
 		// A durable BeginEpoch is the seal. Only the report to the controller waits for the promise.
 		SealEpoch: state.Epoch, StampedTruncation: n.stamps.storedTruncation, Time: n.clock.time,
 		SlowNodes: n.detector.slowNodes, Hold: n.detector.hold, RollbackEpoch: n.check.evidence.Epoch,
-		FollowsCleanStop: n.check.cleanStop.recorder != 0,
+		FollowsCleanStop: n.check.cleanStop.recorder != 0, CrashRecoveryEpoch: n.check.cleanStop.crashRecoveryEpoch,
 	}
 	if n.lease.epoch == state.Epoch && state.Leader == n.self {
 		view.PromisedAt = n.lease.promisedAt

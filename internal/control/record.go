@@ -45,6 +45,8 @@ type stampRecord struct {
 	// recorder holds the peer that must confirm a clean stop. It is empty in every other stamp.
 	recorder api.NodeSet
 	evidence evidenceTable
+	// crashRecoveryEpoch is that of a cleanStop. It is omitted if 0, and otherwise needs api.ClusterVersion4.
+	crashRecoveryEpoch uint64
 }
 
 func (r *raftRecord) encode() []byte {
@@ -80,7 +82,11 @@ func (r *stampRecord) encode() []byte {
 	for _, end := range r.orphans.List() {
 		buffer = wire.AppendPosition(buffer, end)
 	}
-	return r.evidence.appendTo(wire.AppendUint(buffer, uint64(r.recorder)))
+	buffer = r.evidence.appendTo(wire.AppendUint(buffer, uint64(r.recorder)))
+	if r.crashRecoveryEpoch != 0 {
+		buffer = wire.AppendUint(buffer, r.crashRecoveryEpoch)
+	}
+	return buffer
 }
 
 func (r *stampRecord) decode(reader *wire.Reader, version byte) {
@@ -99,6 +105,9 @@ func (r *stampRecord) decode(reader *wire.Reader, version byte) {
 	r.recorder = api.NodeSet(reader.Uint())
 	if version > 2 {
 		r.evidence.decode(reader)
+	}
+	if version >= api.ClusterVersion4 && reader.Len() > 0 {
+		r.crashRecoveryEpoch = reader.Uint()
 	}
 }
 

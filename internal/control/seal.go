@@ -45,7 +45,7 @@ func (s *sealer) advance() {
 		report.Uncertain = !s.check.isLogComplete()
 		report.FollowsCleanStop = report.Uncertain && s.check.cleanStop.recorder != 0 &&
 			state.GetClusterVersion() >= api.ClusterVersion4
-		report.Torn = (log.HasTornAppend || s.check.mayLackOrphans(state)) && !log.IsComplete
+		report.Torn = (log.HasTornAppend || s.check.mayLackOrphans(state)) && log.CompleteEpoch == 0
 		report.Isolated = !metadata.ContainsMajority(s.network.getTwoWayPeers().With(s.self), s.quorum)
 		if log.SealEpoch != state.Epoch || (report.Isolated && !s.isDue(s.startedAt+s.options.Grace)) {
 			return

@@ -227,7 +227,7 @@ func (e *Engine) publishReport(now host.Time) (deadline host.Time) {
 	e.log.FillReport(&report)
 	e.reportReplicas(&report)
 	report.AppendDuration = e.log.AppendDuration
-	report.IsComplete = e.log.CompleteEpoch != 0
+	report.CompleteEpoch = e.log.CompleteEpoch
 	// A switchover overrides an earlier stall: the leader has just seen its successor confirm in time.
 	wasStalled := now < e.unfitUntil && e.view.State.Successor != e.view.Self
 	report.Unfit = e.isShuttingDown || e.lacksDiskSpace() || e.log.IsRebuilding() || wasStalled

@@ -55,6 +55,9 @@ type View struct {
 	RollbackEpoch uint64
 	// FollowsCleanStop says that this process has started from the last stamp of a clean stop.
 	FollowsCleanStop bool
+	// CrashRecoveryEpoch, with FollowsCleanStop, is the LogReport.CompleteEpoch of the last process that followed a crash,
+	// or 0. A rollback in that crash may have shortened the orphan log of any earlier epoch.
+	CrashRecoveryEpoch uint64
 }
 
 // GetTornEpoch returns the epoch from which the node may have lost its last appends, or 0. logTornEpoch is
@@ -88,8 +91,9 @@ type LogReport struct {
 	// durable position that lay in the epoch history at that time.
 	SealEpoch      uint64
 	SealedPosition api.Position
-	// IsComplete says that the log holds every entry of the history that an earlier process confirmed.
-	IsComplete bool
+	// CompleteEpoch, unless 0, is the epoch since which the log holds every entry of the history that an earlier process
+	// confirmed.
+	CompleteEpoch uint64
 	// HasTornAppend says that storage.LogState.TornEpoch is set.
 	HasTornAppend bool
 	// AppliedIndex and Unfit (full or recently stalled disk, shutdown) rank candidates for leader.

@@ -216,7 +216,7 @@ func (m *Merger) describeCoverage(fence *metadata.Fence) metadata.Coverage {
 		if m.isUncertain(node, fence) {
 			uncertain = uncertain.With(node)
 		}
-		if report.FollowsCleanStop {
+		if report.FollowsCleanStop && report.CrashRecoveryEpoch <= fence.Epoch {
 			cleanlyStopped = cleanlyStopped.With(node)
 		}
 		hasTornRecord := uncertain.Contains(node) && report.TornEpoch != 0 && report.TornEpoch <= fence.Epoch

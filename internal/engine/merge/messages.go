@@ -22,7 +22,8 @@ const (
 	KindCopyProbeReply                 // To the leader, once no earlier KindCopy is pending: the probe's Start.
 )
 
-// cleanStopFlag is Message.FollowsCleanStop in the first byte. It needs api.ClusterVersion4.
+// cleanStopFlag is Message.FollowsCleanStop in the first byte. CrashRecoveryEpoch then precedes the frames. It needs
+// api.ClusterVersion4.
 const cleanStopFlag = 0x80
 
 // Message is a message of the leader of Epoch, or to it.
@@ -41,8 +42,9 @@ type Message struct {
 	CompleteEpoch uint64
 	// TornEpoch, unless 0, is the earliest epoch from which a discarded last append may have held entries.
 	TornEpoch uint64
-	// FollowsCleanStop is that of the sender's metadata.View.
-	FollowsCleanStop bool
+	// FollowsCleanStop and CrashRecoveryEpoch are those of the sender's metadata.View.
+	FollowsCleanStop   bool
+	CrashRecoveryEpoch uint64
 	// InheritedStamps holds the last stamp of each earlier incarnation whose whole log the sender has.
 	InheritedStamps []metadata.Stamp
 	// SetAsideBytes is the size of the files that the sender keeps outside its log and store.
@@ -52,9 +54,6 @@ type Message struct {
 
 func (m *Message) encode() [][]byte {
 	header := wire.AppendUint(wire.AppendUint([]byte{byte(m.Kind)}, m.Epoch), m.Incarnation)
-	if m.FollowsCleanStop {
-		header[0] |= cleanStopFlag
-	}
 	header = wire.AppendUint(wire.AppendPosition(header, m.Start), uint64(len(m.Orphans)))
 	for _, orphan := range m.Orphans {
 		header = wire.AppendPosition(header, orphan)
@@ -64,6 +63,10 @@ func (m *Message) encode() [][]byte {
 	header = wire.AppendUint(wire.AppendUint(header, m.SetAsideBytes), uint64(len(m.InheritedStamps)))
 	for _, stamp := range m.InheritedStamps {
 		header = wire.AppendUint(wire.AppendUint(header, stamp.Run), stamp.Counter)
+	}
+	if m.FollowsCleanStop {
+		header[0] |= cleanStopFlag
+		header = wire.AppendUint(header, m.CrashRecoveryEpoch)
 	}
 	parts := [][]byte{header}
 	for i := range m.Frames {
@@ -89,6 +92,9 @@ func DecodeMessage(payload []byte) (message Message, err error) {
 	message.SetAsideBytes = reader.Uint()
 	for range reader.Count(2) {
 		message.InheritedStamps = append(message.InheritedStamps, metadata.Stamp{Run: reader.Uint(), Counter: reader.Uint()})
+	}
+	if message.FollowsCleanStop {
+		message.CrashRecoveryEpoch = reader.Uint()
 	}
 	if message.Frames, err = logentry.ParseFrames(reader.Rest()); err != nil {
 		return message, err

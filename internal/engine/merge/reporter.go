@@ -30,6 +30,7 @@ type Reporter struct {
 func NewReporter(h host.Host, disk storage.Log, view *metadata.View, inheritedStamps []metadata.Stamp) *Reporter {
 	template := Message{Epoch: view.State.Epoch, Incarnation: view.Incarnation, InheritedStamps: inheritedStamps}
 	template.FollowsCleanStop = view.FollowsCleanStop && view.State.GetClusterVersion() >= api.ClusterVersion4
+	template.CrashRecoveryEpoch = view.CrashRecoveryEpoch
 	return &Reporter{
 		host: h, disk: disk, leader: view.State.Leader, template: template, pendingReads: map[api.Position]bool{},
 	}
@@ -44,6 +45,7 @@ func (r *Reporter) Report(now host.Time, report Message) {
 		report.Epoch = r.template.Epoch
 		report.Incarnation = r.template.Incarnation
 		report.FollowsCleanStop = r.template.FollowsCleanStop
+		report.CrashRecoveryEpoch = r.template.CrashRecoveryEpoch
 		report.InheritedStamps = r.template.InheritedStamps
 		r.host.Send(r.leader, host.ChannelMerge, report.encode()...)
 	}

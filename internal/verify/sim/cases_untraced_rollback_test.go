@@ -364,46 +364,55 @@ func TestWipedLeaderAndRecentImageLeaveAPossibleLoss(t *testing.T) {
 	s.requireLossBefore(position, true)
 }
 
-// The leader cannot hand over, so its ASYNC grant is fenced. The gateway of b1 ends in the same shutdown.
-func TestSimultaneousCleanStopsLeaveNoLossRecord(t *testing.T) {
-	s := newScenario(t, threeNodesAndWitness)
-	s.confineLog("a1")
-	s.commitUnsafeWrite("b1", "k", "1")
-	for _, n := range s.nodes {
-		n.stopCleanly()
+// restartCleanlyUntilLifted starts a1, and restarts it cleanly restartCount times before it can report to the merge.
+func (s *scenario) restartCleanlyUntilLifted(restartCount int) {
+	allowReports := s.blockChannel("a1", host.ChannelMerge)
+	for range restartCount {
+		s.startNodes("a1")
+		s.runFor(2 * time.Second)
+		require.NotEmpty(s.t, s.state.Fences)
+		s.findNode("a1").stopCleanly()
 	}
-	s.network.removeAllFaults()
-	s.startNodes("b1,c1,w1")
-	s.waitForLeader(2)
+	allowReports()
 	s.restartUntilLifted("a1")
-	require.Len(t, s.state.LossChecks, 1)
-	s.runFor(10*time.Minute + 5*time.Second)
-	s.requireValue("events", "k", "1")
-	require.Empty(t, s.state.Losses)
-	require.Empty(t, s.state.LossChecks)
 }
 
-// An expected failure: see journal/bug-f216-clean-restart-hides-a-rollback.md. The gateway of e1 never reports.
-// Correct: a possible loss is recorded also if a1 stops cleanly between its rollback and the lift.
-func TestKnownBugF216CleanRestartBehindAFenceHidesARollback(t *testing.T) {
-	for _, restartsCleanly := range []bool{false, true} {
-		t.Run(fmt.Sprint("restartsCleanly=", restartsCleanly), func(t *testing.T) {
-			s := newScenario(t, topology{5, 1, false})
-			s.rollBackAcknowledgedWrite("e1", "a1")
-			s.killNodes("e1")
-			s.waitForLeader(2)
-			allowReports := s.blockChannel("a1", host.ChannelMerge)
-			s.startNodes("a1,e1")
-			s.runFor(2 * time.Second)
-			require.NotEmpty(t, s.state.Fences)
-			if restartsCleanly {
-				s.findNode("a1").stopCleanly()
+// The leader cannot hand over, so its ASYNC grant is fenced. The gateway of b1 ends in the same shutdown.
+func TestSimultaneousCleanStopsLeaveNoLossRecord(t *testing.T) {
+	for restartCount := range 3 {
+		t.Run(fmt.Sprint("restartCount=", restartCount), func(t *testing.T) {
+			s := newScenario(t, threeNodesAndWitness)
+			s.confineLog("a1")
+			s.commitUnsafeWrite("b1", "k", "1")
+			for _, n := range s.nodes {
+				n.stopCleanly()
 			}
-			allowReports()
-			s.restartUntilLifted("a1")
+			s.network.removeAllFaults()
+			s.startNodes("b1,c1,w1")
+			s.waitForLeader(2)
+			s.restartCleanlyUntilLifted(restartCount)
+			require.Len(t, s.state.LossChecks, 1)
 			s.runFor(10*time.Minute + 5*time.Second)
 			s.requireValue("events", "k", "1")
-			require.Equal(t, restartsCleanly, len(s.state.Losses) == 0)
+			require.Empty(t, s.state.Losses)
+			require.Empty(t, s.state.LossChecks)
+		})
+	}
+}
+
+// The gateway of e1 never reports.
+func TestCleanRestartsBehindAFenceDoNotHideARollback(t *testing.T) {
+	for restartCount := range 3 {
+		t.Run(fmt.Sprint("restartCount=", restartCount), func(t *testing.T) {
+			s := newScenario(t, topology{5, 1, false})
+			_, position := s.rollBackAcknowledgedWrite("e1", "a1")
+			s.killNodes("e1")
+			s.waitForLeader(2)
+			s.startNodes("e1")
+			s.restartCleanlyUntilLifted(restartCount)
+			s.runFor(10*time.Minute + 5*time.Second)
+			s.requireValue("events", "k", "1")
+			s.requireLossBefore(position, true)
 		})
 	}
 }

@@ -224,8 +224,8 @@ type observedLink struct {
 }
 
 func (l observedLink) ReportLog(report metadata.LogReport) {
-	l.node.isRolledBack = l.node.isRolledBack && !report.IsComplete
-	if report.IsComplete && l.certainAt == 0 {
+	l.node.isRolledBack = l.node.isRolledBack && report.CompleteEpoch == 0
+	if report.CompleteEpoch != 0 && l.certainAt == 0 {
 		l.certainAt = l.simulation.now
 	}
 	l.Link.ReportLog(report)
