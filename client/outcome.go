@@ -89,7 +89,8 @@ type Loss struct {
 	Epoch      uint64 `json:"epoch"`
 	AfterIndex uint64 `json:"after_index"`
 	// LastIndex, unless it is 0, limits the record to the writes up to that index that were still waiting for their
-	// scope in a restored backup. Await tells them from the others.
+	// scope in a restored backup, or with Possible, that a failover or a merge has dropped. Await tells them from the
+	// others.
 	LastIndex uint64   `json:"last_index,omitempty"`
 	Tables    []string `json:"tables"`
 	// State is in_doubt while a fence stands, and otherwise lost.

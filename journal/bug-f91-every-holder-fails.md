@@ -39,7 +39,7 @@ is now suspected only after `declare-lost`.
 
 The disks are the same. The first is a plain replacement and leaves no record, so the second leaves none (`TestKnownBugF91ImageOfACleanStopAndWipeLeaveNoRecord`). A witness would have recorded that start, and refutes the copy.
 
-The write itself is lost in every case. A write below the fork whose commit decision was on those two disks alone is aborted, and the record does not span it. If a fenced table's merged write follows a lost majority write, the record starts after both.
+The write itself is lost in every case. The record first omitted a write below the fork ([F227](bug-f227-dropped-write-below-the-fork.md)), and one that preceded a merged write ([F228](bug-f228-lost-write-before-a-merged-one.md)).
 
 ## The only holder is also the gateway
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
@@ -18,19 +19,25 @@ func (e *Engine) examineInheritance() {
 		return
 	}
 	inheritance := commit.NewInheritance(state, last.Epoch)
-	sender, log, firstIndex := e.sender, e.config.Log, e.log.CommitIndex+1
+	sender, store, log, firstIndex := e.sender, e.config.Store, e.config.Log, e.log.CommitIndex+1
+	var dropped *droppedWrites
 	var err error
-	e.host.Run(host.QueueRead, func() { err = readInheritance(log, firstIndex, last, inheritance) }, func() {
+	e.host.Run(host.QueueRead, func() {
+		if err = visitFrames(log, firstIndex, last, inheritance.AddFrame); err == nil {
+			dropped, err = readDroppedWrites(state, store, log, last)
+		}
+	}, func() {
 		// If the role has ended, the log may have been cut during the read.
 		if e.sender != sender || !host.CheckError(e.host, "read the inherited entries", err) {
 			return
 		}
-		e.startLeading(e.host.Now(), inheritance)
+		e.startLeading(e.host.Now(), inheritance, dropped)
 		e.log.MarkComplete(e.view.State.Epoch)
 	})
 }
 
-// resolveInheritance releases the epoch's first frame, unless a node must first catch up to prove an inherited write.
+// resolveInheritance releases the epoch's first frame, unless a node must first catch up to prove an inherited write,
+// or a pending loss must first name the writes that the frame drops.
 func (l *leader) resolveInheritance() {
 	if l.inheritance == nil {
 		return
@@ -40,6 +47,9 @@ func (l *leader) resolveInheritance() {
 		return
 	}
 	aborted, suspended := l.inheritance.ListRevoked()
+	if !l.proposeDroppedWrites(aborted) {
+		return
+	}
 	h := l.engine.host
 	if len(aborted) > 0 {
 		h.CountEvent("inherited_write_aborted")
@@ -52,15 +62,15 @@ func (l *leader) resolveInheritance() {
 	l.batcher.startFraming(aborted, suspended)
 }
 
-// readInheritance adds the frames from firstIndex to last. It blocks.
-func readInheritance(log storage.Log, firstIndex uint64, last api.Position, inheritance *commit.Inheritance) error {
+// visitFrames calls visit for the frames from firstIndex to last. It blocks.
+func visitFrames(log storage.Log, firstIndex uint64, last api.Position, visit func(*logentry.Frame) error) error {
 	for firstIndex <= last.Index {
 		frames, err := log.Read(firstIndex, inheritanceReadBytes)
 		if err != nil || len(frames) == 0 {
 			return err
 		}
 		for i := range frames {
-			if err := inheritance.AddFrame(&frames[i]); err != nil {
+			if err := visit(&frames[i]); err != nil {
 				return err
 			}
 		}

@@ -48,9 +48,10 @@ type leader struct {
 	recipients recipientSet
 
 	// inheritance is nil once it is resolved. Until then the leader logs nothing, and only lets replicas catch up.
-	inheritance *commit.Inheritance
-	startIndex  uint64
-	electedAt   host.Time
+	inheritance   *commit.Inheritance
+	droppedWrites *droppedWrites
+	startIndex    uint64
+	electedAt     host.Time
 	// isServing is set once the epoch has started and every inherited entry is applied.
 	isServing bool
 	// diskSpaceAt is when the disk last had space, or electedAt.
@@ -79,9 +80,10 @@ type leader struct {
 }
 
 // startLeading logs the epoch's first entry, whose frame resolves inheritance.
-func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
+func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dropped *droppedWrites) {
 	state, config, last := e.view.State, &e.config, e.log.Last.Index
 	l := &leader{engine: e, inheritance: inheritance, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
+	l.droppedWrites = dropped
 	l.diskSpaceAt = now
 	l.replicas = replicastate.NewTracker(now, state.GetReplicas())
 	l.replicas.SetSuspects(e.listSuspects())

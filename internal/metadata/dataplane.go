@@ -141,7 +141,8 @@ type LeaderCommand struct {
 	SetOffers     *SetOffers     `json:",omitempty"`
 	AddUndecided  *AddUndecided  `json:",omitempty"`
 
-	UpdateLossCheck *UpdateLossCheck `json:",omitempty"`
+	UpdateLossCheck  *UpdateLossCheck  `json:",omitempty"`
+	SetDroppedWrites *SetDroppedWrites `json:",omitempty"`
 }
 
 // SetGrants replaces the current epoch's grants, unless Sequence is at most State.GrantSequence.
@@ -171,8 +172,10 @@ type LiftFence struct {
 	FenceEpoch     uint64
 	SurvivingIndex uint64
 	LostTables     []api.TableID
-	// LastMergedIndex is the last orphan that has been merged. It is set only for Fence.HasPendingLoss.
-	LastMergedIndex uint64 `json:",omitempty"`
+	// LastMergedIndex is the last orphan that has been merged, and DroppedWrites holds the earlier writes that have not.
+	// They are set only for Fence.HasPendingLoss.
+	LastMergedIndex uint64    `json:",omitempty"`
+	DroppedWrites   IndexRuns `json:",omitzero"`
 	// IsPossible is that of the Loss.
 	IsPossible bool `json:",omitempty"`
 	// CheckedTables, without LostTables, leaves a LossCheck that awaits Unreported.

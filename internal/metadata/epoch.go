@@ -112,6 +112,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 		return s.updateLossCheck(command.UpdateLossCheck)
 	case command.AddUndecided != nil:
 		return s.addUndecided(command.AddUndecided)
+	case command.SetDroppedWrites != nil:
+		return s.setDroppedWrites(command.SetDroppedWrites)
 	case command.TimeFence != nil:
 		return s.timeFence(command.TimeFence)
 	case command.SetSentScopes != nil:
@@ -133,7 +135,7 @@ func (s *State) setGrants(command *SetGrants) error {
 		s.Grants = append(s.Grants, grant)
 	}
 	if command.CloseEarlier {
-		s.recordPendingLosses()
+		s.Losses = append(s.Losses, s.TakePendingLosses()...)
 	}
 	if command.RecordsGateways && s.FirstGatewayEpoch == 0 {
 		s.FirstGatewayEpoch = s.Epoch

@@ -83,7 +83,8 @@ func (b *LiftBasis) HoldsFor(fence *Fence) bool {
 // Loss records that Epoch's acknowledged writes to Tables above AfterIndex are lost.
 type Loss struct {
 	Epoch, AfterIndex uint64
-	// LastIndex, unless it is 0, limits the record to the writes up to that index that a backup left suspended.
+	// LastIndex, unless it is 0, limits the record to the writes up to that index that a backup left suspended. With
+	// IsPossible, they are those that a failover or a merge has dropped under a PendingLoss.
 	LastIndex uint64 `json:",omitempty"`
 	// RunLengths divides the indexes that follow AfterIndex. Each pair counts those of a run that the record includes, and
 	// those that it then skips. The last run is not listed, and ends at LastIndex. See SetRuns.
@@ -322,6 +323,7 @@ func (s *State) liftFence(command *LiftFence) error {
 			Epoch: fence.Epoch, AfterIndex: max(fence.AfterIndex, command.LastMergedIndex), Tables: fence.GetTables(),
 			IsPossible: true,
 		})
+		s.Losses = command.DroppedWrites.AppendLoss(s.Losses, fence.Epoch, fence.GetTables())
 	}
 	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })
 	s.updateLostWriteTables()

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -13,7 +14,65 @@ import (
 // pending until the merge has ended. All of this needs api.ClusterVersion4.
 
 // PendingLoss says that Epoch's acknowledged writes above AfterIndex may be lost, on every table.
-type PendingLoss struct{ Epoch, AfterIndex uint64 }
+type PendingLoss struct {
+	Epoch, AfterIndex uint64
+	// DroppedWrites holds the writes up to AfterIndex that the next epoch's first frame drops. Their decisions or their
+	// copies may be among the lost entries.
+	DroppedWrites IndexRuns `json:",omitzero"`
+}
+
+// SetDroppedWrites replaces the PendingLoss.DroppedWrites of LossEpoch. It needs api.ClusterVersion4.
+type SetDroppedWrites struct {
+	LossEpoch uint64
+	Writes    IndexRuns `json:",omitzero"`
+}
+
+// IndexRuns is a set of indexes, in the fields of a Loss. The zero value is empty.
+type IndexRuns struct {
+	AfterIndex, LastIndex uint64
+	RunLengths            [][2]uint64 `json:",omitempty"`
+}
+
+// NewIndexRuns returns the set of indexes, which are ascending, for a Loss with tableCount tables.
+func NewIndexRuns(indexes []uint64, tableCount int) IndexRuns {
+	if len(indexes) == 0 {
+		return IndexRuns{}
+	}
+	loss := Loss{AfterIndex: indexes[0] - 1, Tables: make([]api.TableID, tableCount)}
+	loss.SetRuns(indexes)
+	return IndexRuns{loss.AfterIndex, indexes[len(indexes)-1], loss.RunLengths}
+}
+
+// AppendLoss appends a possible loss of epoch's writes at the indexes of r, unless r or tables is empty.
+func (r *IndexRuns) AppendLoss(losses []Loss, epoch uint64, tables []api.TableID) []Loss {
+	if r.LastIndex == 0 || len(tables) == 0 {
+		return losses
+	}
+	return append(losses, Loss{
+		Epoch: epoch, AfterIndex: r.AfterIndex, LastIndex: r.LastIndex, RunLengths: r.RunLengths, Tables: tables,
+		IsPossible: true,
+	})
+}
+
+// FindPendingLoss returns epoch's PendingLoss, or nil.
+func (s *State) FindPendingLoss(epoch uint64) *PendingLoss {
+	return FindElement(s.PendingLosses, func(loss *PendingLoss) bool { return loss.Epoch == epoch })
+}
+
+// HasDroppedWrites reports whether command would change nothing.
+func (s *State) HasDroppedWrites(command *SetDroppedWrites) bool {
+	pending := s.FindPendingLoss(command.LossEpoch)
+	return pending == nil || reflect.DeepEqual(pending.DroppedWrites, command.Writes)
+}
+
+func (s *State) setDroppedWrites(command *SetDroppedWrites) error {
+	if s.HasDroppedWrites(command) {
+		return errIgnored
+	}
+	s.PendingLosses = slices.Clone(s.PendingLosses)
+	s.FindPendingLoss(command.LossEpoch).DroppedWrites = command.Writes
+	return nil
+}
 
 // updatePendingLosses follows a failover that cuts previous, the earlier history, at fork. It copies the slice, which
 // published states share.
@@ -25,9 +84,8 @@ func (s *State) updatePendingLosses(previous History, fork uint64, coverage Cove
 	lastEpoch := s.findDoubtfulEpoch(coverage)
 	for _, start := range previous {
 		end, _ := previous.FindEnd(start.Epoch)
-		isPending := slices.ContainsFunc(s.PendingLosses, func(loss PendingLoss) bool { return loss.Epoch == start.Epoch })
-		if start.Epoch <= lastEpoch && end > fork && !isPending {
-			s.PendingLosses = append(s.PendingLosses, PendingLoss{start.Epoch, fork})
+		if start.Epoch <= lastEpoch && end > fork && s.FindPendingLoss(start.Epoch) == nil {
+			s.PendingLosses = append(s.PendingLosses, PendingLoss{Epoch: start.Epoch, AfterIndex: fork})
 		}
 	}
 }
@@ -60,8 +118,9 @@ func (s *State) findDoubtfulEpoch(coverage Coverage) uint64 {
 	return 0
 }
 
-// recordPendingLosses follows the closing of the earlier grants.
-func (s *State) recordPendingLosses() {
+// TakePendingLosses removes the PendingLosses of an unpublished state, once the fork is final. It returns their
+// records, and leaves those of the fenced tables to their Fences.
+func (s *State) TakePendingLosses() (losses []Loss) {
 	for _, pending := range s.PendingLosses {
 		var fenced []api.TableID
 		if fence := s.FindFence(pending.Epoch); fence != nil {
@@ -69,14 +128,18 @@ func (s *State) recordPendingLosses() {
 			fenced = fence.GetTables()
 		}
 		loss := Loss{Epoch: pending.Epoch, AfterIndex: pending.AfterIndex, IsPossible: true}
+		var tables []api.TableID
 		for _, table := range s.ListClientTables() {
+			tables = append(tables, table.ID)
 			if !slices.Contains(fenced, table.ID) {
 				loss.Tables = append(loss.Tables, table.ID)
 			}
 		}
 		if len(loss.Tables) > 0 {
-			s.Losses = append(s.Losses, loss)
+			losses = append(losses, loss)
 		}
+		losses = pending.DroppedWrites.AppendLoss(losses, pending.Epoch, tables)
 	}
 	s.PendingLosses = nil
+	return losses
 }

@@ -77,9 +77,13 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 		}
 		for _, loss := range result.Losses {
 			tables, after := state.GetTableNames(loss.Tables), api.Position{Epoch: loss.Epoch, Index: loss.AfterIndex}
-			if loss.LastIndex == 0 {
+			switch {
+			case loss.LastIndex == 0:
 				r.addLine("Lost, if there were any: writes to %v in epoch %d after %s.", tables, loss.Epoch, after)
-			} else {
+			case loss.IsPossible:
+				r.addLine("Lost, if they were acknowledged: the writes to %v after %s and up to index %d that LOSSES includes.",
+					tables, after, loss.LastIndex)
+			default:
 				r.addLine("Lost: writes to %v after %s and up to index %d that were still waiting for their scope.",
 					tables, after, loss.LastIndex)
 			}

@@ -141,7 +141,9 @@ func (c *Console) PrintLosses(losses []client.Loss) error {
 		r.addRow("EPOCH", "AFTER INDEX", "STATE", "TABLES", "FAILOVER")
 		for _, loss := range losses {
 			state := loss.State
-			if loss.LastIndex != 0 {
+			if loss.LastIndex != 0 && loss.Possible {
+				state += fmt.Sprintf(" up to index %d", loss.LastIndex)
+			} else if loss.LastIndex != 0 {
 				state += fmt.Sprintf(" if suspended, up to index %d", loss.LastIndex)
 			}
 			if loss.Possible {

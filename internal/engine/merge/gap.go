@@ -82,20 +82,11 @@ func (m *Merger) findAwaitedByGap(fence *metadata.Fence) (awaited api.NodeSet) {
 func (m *Merger) skipMergedOrphans(j *job) {
 	m.host.CountEvent("merged_orphans_skipped")
 	j.hasLastMerged = false
-	first := api.Position{Epoch: j.fence.Epoch, Index: j.fence.AfterIndex + 1}
 	lastMerged := j.lastMerged
 	var merged []uint64
-	host.RunChecked(m.host, host.QueueBulk, "read the merged indexes", func() error {
-		for position := first; position.Index <= lastMerged; position.Index++ {
-			copyIndex, err := m.store.GetMergedIndex(position)
-			if err != nil {
-				return err
-			}
-			if copyIndex != 0 {
-				merged = append(merged, position.Index)
-			}
-		}
-		return nil
+	host.RunChecked(m.host, host.QueueBulk, "read the merged indexes", func() (err error) {
+		merged, err = listMerged(m.store, j.fence, lastMerged)
+		return err
 	}, func() {
 		j.hasLastMerged = true
 		j.skippedIndex, j.mergedEarlier, j.nextIndex = lastMerged, merged, lastMerged+1

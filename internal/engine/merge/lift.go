@@ -72,6 +72,7 @@ func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolutio
 	j.lift.SurvivingIndex = j.getSurvivingIndex()
 	if fence.HasPendingLoss {
 		j.lift.LastMergedIndex = j.getLastMerged()
+		j.lift.DroppedWrites = j.listDropped(j.intents, j.lift.LastMergedIndex, j.mergedAtStart)
 	}
 	isLost, mayBeTorn := len(j.abandoned) > 0 || r.isRefuted(), len(j.torn) > 0 && len(suspect) > 0
 	if !isLost && mayBeTorn && now < r.getGraceEnd(now) {

@@ -104,6 +104,8 @@ type job struct {
 	// lastMerged is the last orphan that any job has merged, once hasLastMerged.
 	lastMerged    uint64
 	hasLastMerged bool
+	// mergedAtStart holds the orphans that earlier jobs have merged. It is set only for Fence.HasPendingLoss.
+	mergedAtStart []uint64
 
 	retryAt, undecidedRetryAt host.Time
 	// isOutdated says that a report or a change of the fence since the job began may change the loss. While
@@ -376,7 +378,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, Basis: basis}
 	m.resolutions[fence.Epoch].job = j
 	var lastMerged uint64
-	var aborted []uint64
+	var aborted, merged []uint64
 	var intents []storage.Intent
 	history := m.state.History
 	host.RunChecked(m.host, host.QueueBulk, "read the merged and aborted indexes", func() (err error) {
@@ -387,11 +389,15 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 		if err == nil {
 			intents, err = m.store.ListEpochIntents(fence.Epoch)
 		}
+		if err == nil && fence.HasPendingLoss {
+			merged, err = listMerged(m.store, fence, lastMerged)
+		}
 		return err
 	}, func() {
 		j.hasLastMerged = true
 		j.abortedInHistory = aborted
 		j.lastMerged = lastMerged
+		j.mergedAtStart = merged
 		j.intents = intents
 	})
 }

@@ -257,11 +257,12 @@ func TestOfflineMergeKeepsUndecidedWritesAndSkipsAbortedOnes(t *testing.T) {
 		}
 		return nil
 	}
-	require.NoError(t, ConvertOrphans(&f.store, f.state.History, f.getFence(), scanFrames,
+	_, err := ConvertOrphans(&f.store, f.state.History, f.getFence(), 12, scanFrames,
 		func(entry *logentry.Entry, isUndecided bool) error {
 			require.True(t, isUndecided)
 			f.entries = append(f.entries, entry)
 			return nil
-		}))
+		})
+	require.NoError(t, err)
 	f.requireMerged(12)
 }

@@ -54,6 +54,8 @@ type selector struct {
 	mergedEarlier []uint64
 	// mergedUndecided holds those of merged that have neither a decision nor a proof.
 	mergedUndecided []uint64
+	// unfenced holds the orphans that change no fenced table, ascending. It is set only for Fence.HasPendingLoss.
+	unfenced []uint64
 }
 
 func newSelector(fence *metadata.Fence) selector {
@@ -77,13 +79,14 @@ func listAbortedInHistory(store storage.Store, history metadata.History, fence *
 
 // ConvertOrphans merges offline: it calls emit with each entry that merges an orphan behind fence, and with
 // whether that lacks its decision. It calls scan twice, and scan visits every frame of the orphan log in order.
+// With fence.HasPendingLoss, it returns the writes up to lastIndex that it has left out.
 func ConvertOrphans(
-	store storage.Store, history metadata.History, fence *metadata.Fence,
+	store storage.Store, history metadata.History, fence *metadata.Fence, lastIndex uint64,
 	scan func(visit func(*logentry.Frame) error) error, emit func(merged *logentry.Entry, isUndecided bool) error,
-) error {
+) (dropped metadata.IndexRuns, _ error) {
 	aborted, err := listAbortedInHistory(store, history, fence)
 	if err != nil {
-		return err
+		return dropped, err
 	}
 	s := newSelector(fence)
 	s.abortedInHistory = aborted
@@ -92,14 +95,19 @@ func ConvertOrphans(
 		s.recordHeader(frame)
 		return nil
 	}); err != nil {
-		return err
+		return dropped, err
 	}
-	return scan(func(frame *logentry.Frame) error {
+	err = scan(func(frame *logentry.Frame) error {
 		return s.convertFrame(frame, func(merged *logentry.Entry) error {
 			_, isUndecided := slices.BinarySearch(s.mergedUndecided, merged.Version.Index)
 			return emit(merged, isUndecided)
 		})
 	})
+	if err != nil || !fence.HasPendingLoss {
+		return dropped, err
+	}
+	merged, err := listMerged(store, fence, lastIndex)
+	return s.listDropped(nil, lastIndex, merged), err
 }
 
 func (s *selector) recordHeader(frame *logentry.Frame) {
@@ -124,6 +132,7 @@ func (s *selector) convertFrame(frame *logentry.Frame, emit func(*logentry.Entry
 // convert returns the entry that merges the orphan at index, or nil if the orphan cannot have committed.
 // It is called in index order.
 func (s *selector) convert(index uint64, orphan *logentry.Entry) *logentry.Entry {
+	s.recordUnfenced(index, orphan)
 	if orphan.Kind != logentry.KindWrite || index <= max(s.fence.AfterIndex, s.skippedIndex) {
 		return nil
 	}

@@ -35,7 +35,7 @@ var (
 type Loss struct {
 	Epoch      uint64 `json:"epoch"`
 	AfterIndex uint64 `json:"after_index"`
-	// LastIndex, unless 0, limits the record to the writes up to that index that a backup left suspended.
+	// LastIndex, unless 0, is the last index that the record includes.
 	LastIndex uint64   `json:"last_index,omitempty"`
 	Tables    []string `json:"tables"`
 	// State is in_doubt while a fence stands, and lost for a loss record.

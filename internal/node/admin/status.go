@@ -284,7 +284,9 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 			continue
 		}
 		var limit string
-		if loss.LastIndex != 0 {
+		if loss.LastIndex != 0 && loss.IsPossible {
+			limit = fmt.Sprintf(" if 'quorate losses' includes their indexes, up to index %d", loss.LastIndex)
+		} else if loss.LastIndex != 0 {
 			limit = fmt.Sprintf(" if they were suspended in the restored backup, up to index %d", loss.LastIndex)
 		}
 		if loss.IsListed {

@@ -27,6 +27,8 @@ type Recovery struct {
 	unapplied frameRange
 	// orphans holds the longest orphan log of each of State.Fences.
 	orphans []frameRange
+	// hasPendingLoss says that the failover which has ended the log's last epoch may have lost safe entries.
+	hasPendingLoss bool
 }
 
 // OpenRecovery locks and examines the data directories at paths. It changes none of their data.
@@ -70,6 +72,8 @@ func (r *Recovery) planLosses() error {
 		return !slices.Contains(logged.Fenced, id)
 	})
 	r.addLiftedFences(fenced)
+	tailLosses := listTailLosses(r.State, r.Position)
+	r.addPendingLosses(tailLosses)
 	for i := range r.State.Fences {
 		if err := r.planMerge(&r.State.Fences[i]); err != nil {
 			return err
@@ -80,8 +84,22 @@ func (r *Recovery) planLosses() error {
 	if err != nil {
 		return err
 	}
-	r.Losses = slices.Concat(r.Losses, possible, listTailLosses(r.State, r.Position))
+	r.Losses = slices.Concat(r.Losses, possible, tailLosses)
 	return r.addSkippedLosses(r.holder.store, r.State, r.State.ListUnexaminedEpochs())
+}
+
+// addPendingLosses records the losses that a failover has left pending, unless tailLosses or the recovered log has their
+// writes.
+func (r *Recovery) addPendingLosses(tailLosses []metadata.Loss) {
+	r.hasPendingLoss = r.State.FindPendingLoss(r.Position.Epoch) != nil
+	r.State.Fences = slices.Clone(r.State.Fences)
+	for _, loss := range r.State.TakePendingLosses() {
+		isInTail := slices.ContainsFunc(tailLosses, func(tail metadata.Loss) bool { return tail.Epoch == loss.Epoch })
+		// Only the next epoch's first frame drops the writes below the fork.
+		if (loss.LastIndex == 0 && !isInTail) || (loss.LastIndex != 0 && loss.Epoch < r.Position.Epoch) {
+			r.Losses = append(r.Losses, loss)
+		}
+	}
 }
 
 // readLoggedCatalog returns the log's catalog at Position, and the last known logentry.Header.CatalogSequence. A replica
@@ -192,10 +210,11 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 	return errors.Join(err, checkpoint.Close())
 }
 
-// isAtEpochEnd reports whether a known failover has ended the last epoch of the log exactly at Position.
+// isAtEpochEnd reports whether a known failover has ended the last epoch of the log exactly at Position, and
+// has lost no decision.
 func (r *Recovery) isAtEpochEnd(history metadata.History) bool {
 	end, _ := history.FindEnd(r.Position.Epoch)
-	return end == r.Position.Index
+	return end == r.Position.Index && !r.hasPendingLoss
 }
 
 // listRevoked returns the writes that a known failover has aborted. Without one, a write that lacks its commit
@@ -237,12 +256,20 @@ func (r *Recovery) mergeOrphans(
 	ctx context.Context, data *kvstore.Store, fence *metadata.Fence, orphans frameRange,
 ) error {
 	scan := func(visit func(*logentry.Frame) error) error { return orphans.visitFrames(ctx, visit) }
-	return merge.ConvertOrphans(data, r.State.History, fence, scan, func(merged *logentry.Entry, isUndecided bool) error {
+	lastMerged, err := data.GetLastMerged(fence.Epoch)
+	if err != nil {
+		return err
+	}
+	applyMerged := func(merged *logentry.Entry, isUndecided bool) error {
 		if isUndecided {
 			r.addUndecided(merged.Version, merged)
 		}
 		return r.applyCopy(data, merged)
-	})
+	}
+	lastIndex := max(orphans.last.Index, lastMerged)
+	dropped, err := merge.ConvertOrphans(data, r.State.History, fence, lastIndex, scan, applyMerged)
+	r.Losses = dropped.AppendLoss(r.Losses, fence.Epoch, fence.GetTables())
+	return err
 }
 
 // commitIntents commits the suspended writes. One may have been acknowledged with its copy on nodes that are lost,

@@ -190,3 +190,42 @@ func TestRecoveryUsesOrNamesADamagedSetAsideLog(t *testing.T) {
 		require.Equal(t, []string{"first@1:1"}, rows)
 	}
 }
+
+// The failover may have lost safe entries, so the write at 1:2, which has no table grant, may have been acknowledged.
+func TestRecoveryReportsThePendingLossOfAFence(t *testing.T) {
+	majorityWrite := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 2},
+		[]*logentry.Entry{{Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: 1, Key: []byte("majority")}}}}, 0)
+	for _, source := range []string{"none", "fence", "state"} {
+		state, _ := newFailoverStates(t)
+		state.Fences[0].HasPendingLoss = source == "fence"
+		if source == "state" {
+			state.PendingLosses = []metadata.PendingLoss{{Epoch: 1, AfterIndex: 1}}
+		}
+		common := newFrame(1, 1, "common")
+		rows, losses := recoverRows(t, writeSurvivor(t, state, "b1", appendFrames(common, newCatalogFrame(2, 2, onlyTable))),
+			writeSurvivor(t, state, "a1", appendFrames(common, majorityWrite, newFrame(1, 3, "weak"))))
+		require.Equal(t, []string{"common@1:1", "weak@1:3"}, rows)
+		for index, isLost := range []bool{false, source != "none", false, source != "none"} {
+			position := api.Position{Epoch: 1, Index: uint64(index + 1)}
+			require.Equal(t, isLost, (&metadata.State{Losses: losses}).IsLost(position), "%s, %v: %+v", source, position, losses)
+		}
+	}
+}
+
+// The write at 1:1 lacks its decision, which the failover may have lost.
+func TestRecoveryKeepsOrReportsAWriteBelowAPendingLoss(t *testing.T) {
+	_, state := newFailoverStates(t)
+	state.PendingLosses = []metadata.PendingLoss{{Epoch: 1, AfterIndex: 1, DroppedWrites: metadata.IndexRuns{LastIndex: 1}}}
+	undecided := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, []*logentry.Entry{{
+		Kind: logentry.KindWrite, NeedsDecision: true, Writes: []logentry.Write{{Table: 1, Key: []byte("k")}},
+	}}, 0)
+	abort := logentry.EncodeFrame(logentry.Header{Epoch: 2, FirstIndex: 2, Aborted: []uint64{1}}, []*logentry.Entry{{}}, 0)
+	frames := []logentry.Frame{undecided, abort}
+	for frameCount := 1; frameCount <= len(frames); frameCount++ {
+		rows, losses := recoverRows(t, writeSurvivor(t, state, "b1", appendFrames(frames[:frameCount]...)))
+		recovered := &metadata.State{Losses: losses}
+		require.Equal(t, frameCount == 2, len(rows) == 0)
+		require.Equal(t, frameCount == 2, recovered.IsLost(api.Position{Epoch: 1, Index: 1}))
+		require.True(t, recovered.IsLost(api.Position{Epoch: 1, Index: 2}))
+	}
+}

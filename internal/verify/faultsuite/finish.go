@@ -166,7 +166,9 @@ func (r *Run) loadLosses(ctx context.Context) error {
 		if loss.State != "lost" {
 			return fmt.Errorf("LOSSES has %+v although no fence stands", loss)
 		}
-		record := historycheck.Loss{Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, Tables: loss.Tables}
+		record := historycheck.Loss{
+			Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, LastIndex: loss.LastIndex, Tables: loss.Tables,
+		}
 		switch {
 		case !loss.Possible:
 			r.environment.Losses = append(r.environment.Losses, record)

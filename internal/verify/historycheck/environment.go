@@ -144,9 +144,11 @@ type Handover struct {
 
 // Loss is a loss record that LOSSES returned after the run.
 type Loss struct {
-	Epoch      uint64   `json:"epoch"`
-	AfterIndex uint64   `json:"after_index"`
-	Tables     []string `json:"tables"`
+	Epoch      uint64 `json:"epoch"`
+	AfterIndex uint64 `json:"after_index"`
+	// LastIndex, unless it is 0, is the last index that the record includes.
+	LastIndex uint64   `json:"last_index,omitempty"`
+	Tables    []string `json:"tables"`
 }
 
 // Environment holds what the checks need besides the records.
@@ -205,6 +207,7 @@ func (e *Environment) isDeclaredLost(item Item, position api.Position) bool {
 func isInLosses(losses []Loss, item Item, position api.Position) bool {
 	return slices.ContainsFunc(losses, func(loss Loss) bool {
 		return loss.Epoch == position.Epoch && position.Index > loss.AfterIndex &&
+			(loss.LastIndex == 0 || position.Index <= loss.LastIndex) &&
 			slices.Contains(loss.Tables, Tables[item.Table].Name)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -106,6 +107,83 @@ func TestPendingLossOmitsAMergedWrite(t *testing.T) {
 	s.requireValue("events", "k", "1")
 	require.Len(t, s.state.Losses, 2)
 	require.Equal(t, position.Index, s.state.Losses[1].AfterIndex)
+}
+
+// rollBackDecisionOfAllNodes commits bookings/k under ALL CLUSTER, after it has waited for c1 for waitDuration. Only a1
+// and b1 store its decision, or its copy. It then wipes a1, and gives b1 an image without that, which no stamp refutes.
+func (s *scenario) rollBackDecisionOfAllNodes(waitDuration time.Duration) api.Position {
+	restored, lagging := s.findNode("b1"), s.findNode("c1")
+	s.commitWrite("all", newPut("bookings", "earlier", "1"))
+	lagging.setStalled(true, host.QueueLog)
+	write := s.startCall("a1", newWrite(longAllScope, newPut("bookings", "k", "1")))
+	s.runFor(waitDuration)
+	restored.setStalled(true, host.QueueControl)
+	s.runFor(5 * time.Millisecond)
+	image := s.takeImage(restored)
+	s.blockCatchUp("c1")
+	lagging.setStalled(false, host.QueueLog)
+	position := s.requireSuccess(write).Receipt.Position
+	restored.rollBackDisk(image)
+	restored.setStalled(false, host.QueueControl)
+	s.findNode("a1").wipeDisk()
+	s.network.removeAllFaults()
+	return position
+}
+
+func TestPendingLossNamesADroppedWriteBelowTheFork(t *testing.T) {
+	for name, waitDuration := range map[string]time.Duration{
+		"undecided": 10 * time.Millisecond, "suspended": 400 * time.Millisecond,
+	} {
+		for _, failsOverAgain := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ",failsOverAgain=", failsOverAgain), func(t *testing.T) {
+				s := newScenario(t, threeNodesAndWitness)
+				position := s.rollBackDecisionOfAllNodes(waitDuration)
+				require.Equal(t, name == "suspended", s.eventCounts["write_suspended"] > 0)
+				s.startNodes("a1,b1")
+				if failsOverAgain {
+					// The next leader inherits the frame that has dropped the write.
+					leader := s.findNode(s.waitForElection(2))
+					s.requireCondition(func() bool { return leader.disk.log.getLast().Epoch == 2 })
+					leader.kill()
+					require.Empty(t, s.state.Losses)
+					leader.start()
+				}
+				s.requireReportedLoss(position)
+				require.True(t, s.state.History.Contains(position))
+				s.requireError(api.CodeLost, s.startCall("b1", api.Request{Kind: api.KindAwait, Position: position}))
+				require.Len(t, s.state.Losses, 2)
+				require.Equal(t, position.Index-1, s.state.Losses[1].AfterIndex)
+				require.Equal(t, position.Index, s.state.Losses[1].LastIndex)
+			})
+		}
+	}
+}
+
+// a1 starts once without its disk, which then returns with a majority write and a later weak one.
+func TestPendingLossNamesAMajorityWriteBeforeAMergedOne(t *testing.T) {
+	s := newScenarioWithoutThirdNode(t)
+	holder, restored := s.findNode("a1"), s.findNode("b1")
+	restored.setStalled(true, host.QueueLog)
+	s.commitWrite("async", newPut("bookings", "weak", "1"))
+	restored.setStalled(false, host.QueueLog)
+	s.runFor(20 * time.Millisecond)
+	restored.setStalled(true, host.QueueControl)
+	s.runFor(5 * time.Millisecond)
+	image := s.takeImage(restored)
+	writes := s.startPipeline("a1", newWrite("majority", newPut("bookings", "k", "1")),
+		newWrite("async", newPut("bookings", "weak", "2")))
+	position := s.requireSuccess(writes[0]).Receipt.Position
+	require.Less(t, position.Index, s.requireSuccess(writes[1]).Receipt.Position.Index)
+	restored.rollBackDisk(image)
+	restored.setStalled(false, host.QueueControl)
+	holder.kill()
+	holder.unmountDisk()
+	s.startNodes("a1,b1,c1")
+	s.waitForLeader(2)
+	holder.mountDisk()
+	s.restartUntilLifted("a1")
+	s.requireValue("bookings", "weak", "2")
+	s.requireReportedLoss(position)
 }
 
 func TestSingleFaultsLeaveNoLossRecord(t *testing.T) {

@@ -150,7 +150,11 @@ func (o *oracle) wasRemountDeclaredLost(write *loggedWrite) bool {
 
 func (o *oracle) isNamedByLossRecord(write *loggedWrite) bool {
 	return slices.ContainsFunc(o.state.Losses, func(loss metadata.Loss) bool {
-		return loss.Epoch == write.version.Epoch && loss.AfterIndex < write.version.Index &&
+		var isInRun bool
+		for afterIndex, lastIndex := range loss.ScanRuns {
+			isInRun = isInRun || (afterIndex < write.version.Index && (lastIndex == 0 || write.version.Index <= lastIndex))
+		}
+		return loss.Epoch == write.version.Epoch && isInRun &&
 			slices.ContainsFunc(write.entry.Writes, func(keyWrite logentry.Write) bool {
 				return slices.Contains(loss.Tables, keyWrite.Table)
 			})
