@@ -64,3 +64,30 @@ func checkAdditionAtAnotherAddress(t *testing.T, variant string) {
 	startNodes(added)
 	added.waitForMetric("quorate_ready", 1)
 }
+
+func TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(configureNodes(t, "a1", "b1", "c1"))
+	connection, removed, added := nodes[0].connectClient(), nodes[2], configureNodes(t, "c1")[0]
+	stopNodes(removed)
+	require.Eventually(t, func() bool {
+		_, err := connection.RemoveNode(t.Context(), "c1", client.Confirmed)
+		return err == nil
+	}, testTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		_, err := connection.AddNode(t.Context(), added.getDefinition(), client.Confirmed)
+		return err == nil
+	}, testTimeout, pollInterval)
+	added.options.Members = []metadata.Member{nodes[0].member, nodes[1].member, added.member}
+	startNodes(added)
+	added.waitForMetric("quorate_ready", 1)
+
+	startNodes(removed)
+	require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
+	stopNodes(added) // The other nodes now dial the removed machine first.
+	startNodes(removed)
+	require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
+	startNodes(added)
+	added.waitForMetric("quorate_ready", 1)
+	require.Less(t, added.getMetric(`quorate_events_total{event="incarnation_started"}`), 1.0)
+}

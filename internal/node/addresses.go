@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
+	"fmt"
 	"maps"
 
+	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -29,6 +32,31 @@ func (n *node) getFallbackAddress(name, replicatedAddress string) string {
 		return ""
 	}
 	return replicatedAddress
+}
+
+// checkNameReuse returns control.ErrRemoved if this node's name has been removed since the membership start, and added
+// again on another machine. A repair would make this node join in place of that member.
+func (n *node) checkNameReuse(ctx context.Context, start metadata.Membership) error {
+	self := start.FindMember(n.self.Name)
+	if self == nil {
+		return nil
+	}
+	memberships := []*metadata.Membership{n.discovery.membership.Load()}
+	for result := range n.probePeers(ctx) {
+		memberships = append(memberships, result.Membership)
+	}
+	latest := &start
+	for _, other := range memberships {
+		if other != nil && other.ClusterID == latest.ClusterID && other.Version > latest.Version {
+			latest = other
+		}
+	}
+	member := latest.FindMember(n.self.Name)
+	if member == nil || member.PeerAddress == n.self.PeerAddress || member.PeerAddress == self.PeerAddress {
+		return nil
+	}
+	return fmt.Errorf("%w: node %q has been removed from cluster %s, and its name now belongs to the node at %s",
+		control.ErrRemoved, member.Name, latest.ClusterID, member.PeerAddress)
 }
 
 func (n *node) newCaller() caller {

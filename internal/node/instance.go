@@ -53,6 +53,8 @@ type instance struct {
 	handler     http.Handler
 	// hasControl says that the instance has started from control records, and not as a new incarnation.
 	hasControl bool
+	// startMembership is that of the control state with which it has started, or else the one that it joins.
+	startMembership metadata.Membership
 	// startedEmpty says that it has started without control records, log entries or a lineage.
 	startedEmpty      bool
 	foreignLogLimiter rate.Sometimes
@@ -86,9 +88,10 @@ func (i *instance) run(ctx context.Context) error {
 	}
 	n.discovery.isJoining.Store(info == nil)
 	n.setMembership(*membership)
-	i.hasControl = info != nil
+	i.hasControl, i.startMembership = info != nil, *membership
 	var laterMembership *metadata.Membership
 	if info != nil && info.State != nil {
+		i.startMembership = info.State.GetMembership()
 		if laterMembership = n.findLaterMembership(ctx, info.State); ctx.Err() != nil {
 			return nil
 		}

@@ -1,0 +1,22 @@
+# F223: a removed machine displaced the member that took its name
+
+**Found by** a model-written test of the fix for [F185](bug-f185-readded-name-after-wipe.md), on real processes.
+
+**How it showed.** A dead node was removed, and its name was added on another machine. The old machine booted, did not exit, and joined under that name at the new node's next restart.
+If the new node had led, its `ASYNC` writes stayed behind a fence although its disk was intact, and `declare-lost` lost them.
+
+**Cause.** The removed node saw its name with a later incarnation, took that for a failed disk check, and rejoined. Since F185, nodes with an outdated file dial its address first.
+
+**Fix.** A member's replicated address never changes. So before any repair, a node asks its peers for the membership, and exits as removed if its name now has an address that is neither its disk's nor its file's.
+Its files stay as they are, so the next start ends in the same way.
+
+| Rejected option | Against |
+|---|---|
+| Dial the replicated address first | The removed machine would still get the links while the member is down |
+| Refuse every join from an address other than the replicated one | A member whose address was changed in the files could no longer repair its disk |
+
+A removed machine that starts with an empty disk and its old file has the state of such a member, and still joins. The manual says to disable its service before deleting its data.
+
+**Cost.** A repair starts up to 1 s later while a peer is silent.
+
+**Test.** `TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName` in `internal/node`.
