@@ -145,22 +145,21 @@ func TestRestoreAndVerifyReportACatalogThatNoNodeHas(t *testing.T) {
 	require.True(t, before.Less(gap.First) && !gap.Last.Less(within) && gap.Last.Less(after), gap)
 }
 
-func TestVerifyAndExportReportADictionaryThatNoNodeHas(t *testing.T) {
-	t.Parallel()
-	n, location := startCluster(configureNodes(t, "a1"))[0], t.TempDir()
-	directory, _ := n.createBackup()
-	n.extendArchive(location)
+func formatQuote(index int) string {
+	return fmt.Sprintf(`{"customer": "c%d", "text": %q}`, index*7919, strings.Repeat("refrigerated trailer ", 9))
+}
+
+// createQuotesWithDictionary fills the new table quotes until its writes use a content dictionary.
+func (n *testNode) createQuotesWithDictionary() (rowCount int) {
 	n.requireSuccess("ADMIN", "table.create", `{"name": "quotes", "dictionary": "content"}`)
-	rowCount := 0
 	addRows := func() {
 		for range 50 {
 			rowCount++
-			value := fmt.Sprintf(`{"customer": "c%d", "text": %q}`, rowCount*7919, strings.Repeat("refrigerated trailer ", 9))
-			n.requireSuccess("PUT", "quotes", fmt.Sprint(rowCount), value, "SCOPE", "async")
+			n.requireSuccess("PUT", "quotes", fmt.Sprint(rowCount), formatQuote(rowCount), "SCOPE", "async")
 		}
 	}
 	for hasDictionary := false; !hasDictionary; addRows() {
-		require.Less(t, rowCount, 200_000)
+		require.Less(n.t, rowCount, 200_000)
 		if rowCount%250 == 0 {
 			_, manifest := n.createBackup()
 			hasDictionary = manifest.State.CountContentDictionaries() > 0
@@ -168,6 +167,40 @@ func TestVerifyAndExportReportADictionaryThatNoNodeHas(t *testing.T) {
 	}
 	time.Sleep(2 * time.Second) // A node uses a dictionary only after storedvalue's activationDelay.
 	addRows()
+	return rowCount
+}
+
+func TestRestoreTakesADictionaryThatTheBackupOmitsFromTheArchive(t *testing.T) {
+	t.Parallel()
+	c := startSuspendingCluster(configureNodes(t, "a1", "b1", "c1"))
+	quoteCount := c.leader.createQuotesWithDictionary()
+	position, replies := c.suspendWrite("waiting", waitingScope, "PUT", "quotes", "k", formatQuote(0))
+	c.leader.requireSuccess("ADMIN", "table.alter", `{"name": "quotes", "dictionary": "none"}`)
+	location := c.leader.archiveLog()
+	directory, manifest := c.leader.createBackup()
+	require.Zero(t, manifest.State.CountContentDictionaries())
+	startNodes(c.stopped)
+	requireReceipt(t, position, replies)
+	c.leader.extendArchive(location)
+
+	verification, err := backup.Verify(t.Context(), directory, location, nil)
+	require.NoError(t, err)
+	require.Empty(t, verification.Archive.MissingDictionaries)
+	point := backup.Point{Archive: location}
+	options := backup.ExtractOptions{Backup: directory, Point: point, Tables: []string{"quotes"}}
+	exported, err := jsonl.Extract(t.Context(), io.Discard, options)
+	require.NoError(t, err)
+	require.Equal(t, quoteCount+1, exported.RowCount)
+	row := restoreToPoint(t, directory, point).requireSuccess("GET", "quotes", "k")
+	require.Equal(t, formatQuote(0), row.GetField("value").GetText())
+}
+
+func TestVerifyAndExportReportADictionaryThatNoNodeHas(t *testing.T) {
+	t.Parallel()
+	n, location := startCluster(configureNodes(t, "a1"))[0], t.TempDir()
+	directory, _ := n.createBackup()
+	n.extendArchive(location)
+	n.createQuotesWithDictionary()
 	position := parsePosition(t, n.writeRows(0, 1, "majority"))
 	n.requireSuccess("ADMIN", "table.drop", `{"name": "quotes"}`)
 	stopNodes(n)

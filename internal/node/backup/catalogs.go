@@ -113,11 +113,12 @@ func (h catalogHistory) findDefinition(id api.TableID, offset int) (definition *
 		}
 	}
 	if definition != nil {
-		compareIDs := func(left, right metadata.Dictionary) int { return cmp.Compare(left.ID, right.ID) }
-		definition.Dictionaries = slices.SortedFunc(maps.Values(dictionaries), compareIDs)
+		definition.Dictionaries = slices.SortedFunc(maps.Values(dictionaries), compareDictionaryIDs)
 	}
 	return definition
 }
+
+func compareDictionaryIDs(left, right metadata.Dictionary) int { return cmp.Compare(left.ID, right.ID) }
 
 // listFences returns the fences whose merge the log has not completed. h[offset] is in force. The archive
 // may have missed the catalog of a fence that followed the backup.

@@ -67,7 +67,7 @@ func (in *input) replayArchive(ctx context.Context, data *kvstore.Store, result 
 	}
 	r.summary.EntryCount, r.summary.LogTime = position.Index-result.Position.Index, r.getLogTime()
 	result.Position = position
-	result.Replay = &r.summary
+	result.Replay, result.archive = &r.summary, in.archive
 	if r.summary.EntryCount == 0 {
 		return nil
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/diskio"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
@@ -66,6 +67,8 @@ type Result struct {
 	Undecided []UndecidedWrite
 	// Replay is nil unless an archive was replayed.
 	Replay *ReplaySummary
+	// archive is the replayed one, or nil.
+	archive *archive.Archive
 	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
 	mergeEpoch uint64
 	// omittedNames holds the names of Replay.OmittedTables.
@@ -166,6 +169,23 @@ func (t *Target) createNode(ctx context.Context, result *Result, fill func(*kvst
 
 var errNoDictionary = errors.New("which no catalog has")
 
+// addArchivedDictionary adds the dictionary id to table and to its definition in r.State, or returns errNoDictionary.
+func (r *Result) addArchivedDictionary(ctx context.Context, table *metadata.Table, id uint32) error {
+	if r.archive == nil {
+		return errNoDictionary
+	}
+	found, err := r.archive.FindDictionary(ctx, table.ID, id)
+	if found == nil {
+		return cmp.Or(err, errNoDictionary)
+	}
+	table.Dictionaries = append(slices.Clip(table.Dictionaries), *found)
+	slices.SortFunc(table.Dictionaries, compareDictionaryIDs)
+	r.State.Tables = slices.Clone(r.State.Tables)
+	*r.State.GetTable(table.ID) = *table
+	r.State.LastDictionary = max(r.State.LastDictionary, id)
+	return nil
+}
+
 // countRows reads every row, which finds damage that the store's files had before they were copied.
 func (r *Result) countRows(ctx context.Context, data *kvstore.Store, progress io.Writer) error {
 	snapshot, err := data.OpenSnapshot()
@@ -180,7 +200,9 @@ func (r *Result) countRows(ctx context.Context, data *kvstore.Store, progress io
 			}
 			id := storedvalue.GetDictionaryID(row.Data)
 			if id != 0 && !slices.ContainsFunc(table.Dictionaries, func(d metadata.Dictionary) bool { return d.ID == id }) {
-				return fmt.Errorf("the row at %v needs dictionary %d, %w", row.Version, id, errNoDictionary)
+				if err := r.addArchivedDictionary(ctx, &table, id); err != nil {
+					return fmt.Errorf("the row at %v needs dictionary %d, %w", row.Version, id, err)
+				}
 			}
 			_, _ = progress.Write(row.Data)
 			return ctx.Err()

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,6 +18,28 @@ type MissingDictionary struct {
 	Table string `json:"table"`
 	// First is the position of the first such value.
 	First api.Position `json:"first"`
+}
+
+// FindDictionary returns the dictionary id of table from any intact catalog, or nil. A replay's own catalogs may lack
+// it: a backup omits those that the table's setting excludes, and CatalogFiles every content dictionary.
+func (a *Archive) FindDictionary(ctx context.Context, table api.TableID, id uint32) (*metadata.Dictionary, error) {
+	versions, err := a.listCatalogVersions(ctx)
+	for _, version := range slices.Backward(versions) {
+		catalog, err := a.readCatalog(ctx, version)
+		if errors.Is(err, ErrDamaged) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if definition := catalog.State.GetTable(table); definition != nil {
+			for _, dictionary := range definition.Dictionaries {
+				if dictionary.ID == id {
+					return &dictionary, nil
+				}
+			}
+		}
+	}
+	return nil, err
 }
 
 // dictionaryChecker compares the dictionaries that entries use with those that catalogs define.
@@ -71,15 +95,20 @@ func (c *dictionaryChecker) addFrame(frame *logentry.Frame) error {
 }
 
 // listMissing returns at most one element for each table. It omits tables that were dropped before c.start.
-func (c *dictionaryChecker) listMissing() (missing []MissingDictionary) {
+func (c *dictionaryChecker) listMissing(ctx context.Context, a *Archive) (missing []MissingDictionary, _ error) {
 	var tables []api.TableID
 	for _, use := range c.uses {
 		wasDropped := use.table < c.start.NextTable && c.start.GetTable(use.table) == nil
-		if !c.isDefined[use.id] && !wasDropped && !slices.Contains(tables, use.table) {
+		if c.isDefined[use.id] || wasDropped || slices.Contains(tables, use.table) {
+			continue
+		}
+		if found, err := a.FindDictionary(ctx, use.table, use.id); err != nil {
+			return nil, err
+		} else if found == nil {
 			tables = append(tables, use.table)
 			name := cmp.Or(c.tableNames[use.table], fmt.Sprintf("#%d", use.table))
 			missing = append(missing, MissingDictionary{name, use.position})
 		}
 	}
-	return missing
+	return missing, nil
 }

@@ -77,8 +77,9 @@ func (a *Archive) Verify(
 		extent.Last, extent.LastTime = segment.GetLast(), segment.GetLastTime()
 		extent.SegmentCount++
 	}
-	extent.MissingDictionaries = dictionaries.listMissing()
-	return extent, nil
+	var err error
+	extent.MissingDictionaries, err = dictionaries.listMissing(ctx, a)
+	return extent, err
 }
 
 // Prune deletes the objects that no replay needs, after a backup at index with a state of stateVersion. It deletes the
