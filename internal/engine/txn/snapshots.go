@@ -69,10 +69,11 @@ type snapshotWaiter struct {
 	loggedMillis int64
 }
 
-// longLease counts toward account until ExpiresAt. Its ID is zero until it is logged.
+// longLease counts toward account until expiresAt, which no wall clock affects. Its ID is zero until it is logged.
 type longLease struct {
-	logentry.SnapshotLease
-	account *fairshare.Account
+	ID        api.SnapshotID
+	expiresAt host.Time
+	account   *fairshare.Account
 }
 
 func newSnapshotQueue(store storage.Store, appender Appender) snapshotQueue {
@@ -102,7 +103,7 @@ func (s *Sequencer) admitSnapshotRequest(r *api.Request) *api.Error {
 	if finalAge > api.MaxSnapshotAge {
 		return errSnapshotTooOld
 	}
-	if finalAge > api.DefaultSnapshotTTL && !q.admitLongLease(s.caller.User, request, s.UnixMillis) {
+	if finalAge > api.DefaultSnapshotTTL && !q.admitLongLease(s.caller.User, request, s.now) {
 		return errTooManySnapshots
 	}
 	q.waiting.PushBack(waiter)
@@ -110,18 +111,18 @@ func (s *Sequencer) admitSnapshotRequest(r *api.Request) *api.Error {
 }
 
 // admitLongLease charges user once for each snapshot, and reports whether its share has capacity.
-func (q *snapshotQueue) admitLongLease(user string, request api.SnapshotRequest, unixMillis int64) bool {
+func (q *snapshotQueue) admitLongLease(user string, request api.SnapshotRequest, now host.Time) bool {
 	q.longLeases = slices.DeleteFunc(q.longLeases, func(lease longLease) bool {
-		isExpired := lease.ExpiresAt <= unixMillis
+		isExpired := lease.expiresAt <= now
 		if isExpired {
 			lease.account.Add(-1)
 		}
 		return isExpired
 	})
-	account, expiresAt := q.longAccounts.GetAccount(user), unixMillis+request.TTL.Milliseconds()
+	account, expiresAt := q.longAccounts.GetAccount(user), now+request.TTL
 	for i := range q.longLeases {
 		if lease := &q.longLeases[i]; lease.ID == request.ID && lease.account == account {
-			lease.ExpiresAt = max(lease.ExpiresAt, expiresAt)
+			lease.expiresAt = max(lease.expiresAt, expiresAt)
 			return true
 		}
 	}
@@ -129,7 +130,7 @@ func (q *snapshotQueue) admitLongLease(user string, request api.SnapshotRequest,
 		return false
 	}
 	account.Add(1)
-	q.longLeases = append(q.longLeases, longLease{logentry.SnapshotLease{ID: request.ID, ExpiresAt: expiresAt}, account})
+	q.longLeases = append(q.longLeases, longLease{request.ID, expiresAt, account})
 	return true
 }
 

@@ -56,3 +56,22 @@ func TestSnapshotEndsByTheLowerBoundOfTheTime(t *testing.T) {
 	require.Nil(t, f.commitBatch(f.prefetch(read)).Error)
 	require.Nil(t, f.requestSnapshot(id, func() {}).Error)
 }
+
+func TestLongLeasesOfAFastClockCountOnlyForTheirTTL(t *testing.T) {
+	f := newFixture(t)
+	const ttl = 2 * api.DefaultSnapshotTTL
+	isAdmitted := func() bool {
+		f.responses = nil
+		f.sequence(f.prefetch(api.Request{Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: ttl}}))
+		f.sequencer.snapshots.logSnapshots(1, f.sequencer.UnixMillis, f.sequencer.PassedMillis, nil)
+		return len(f.responses) == 0
+	}
+	f.sequencer.UnixMillis = time.Hour.Milliseconds()
+	for range maxLongLeases / 2 {
+		require.True(t, isAdmitted())
+	}
+	require.False(t, isAdmitted())
+	f.host.Time += ttl
+	f.sequencer.UnixMillis = ttl.Milliseconds()
+	require.True(t, isAdmitted())
+}
