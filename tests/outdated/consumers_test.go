@@ -88,3 +88,18 @@ func TestConsumerFromTheOldestChangeSkipsNone(t *testing.T) {
 		require.Contains(t, connection.runLine(command), "reason=cursor_trimmed")
 	}
 }
+
+func TestNodeThatCatchesUpDuringChangesCallsNoLaterTableDropped(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	connection := f.dialNode(f.replica)
+	f.injectFault("partition", f.replica.Name)
+	_, err := f.database.DropTable(t.Context(), "bookings")
+	require.NoError(t, err)
+	f.createTable("bookings")
+	position := f.commitOperations(client.Put("bookings", "new", nil))
+	command := "CHANGES " + position.String() + " TABLE bookings"
+	connection.sendLine(command)
+	f.injectFault("heal")
+	require.Regexp(t, "^(REFUSED|$)", connection.readError())
+	f.waitUntil("the cursor is served", func() bool { return connection.runLine(command) == "" })
+}

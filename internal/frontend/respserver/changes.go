@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -92,20 +93,21 @@ func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 	return nil, nil
 }
 
-func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+func (a Access) readPage(parent context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
 	if err := checkChangesNames(&request); err != nil {
 		return api.ChangesPage{}, err
 	}
-	if err := a.authorizeFeed(ctx, request.Table); err != nil {
+	arrivedAt := a.server.readClock()
+	if err := a.authorizeFeed(parent, request.Table); err != nil {
 		return api.ChangesPage{}, err
 	}
-	ctx, stop := a.server.watchAccess(ctx, func(state *metadata.State) error {
+	ctx, stop := a.server.watchAccess(parent, func(state *metadata.State) error {
 		return a.checkFeedAccess(state, request.Table)
 	})
 	defer stop()
 	switch {
 	case ctx.Err() != nil:
-		return api.ChangesPage{}, explainCancellation(ctx)
+		return api.ChangesPage{}, a.reviewFeedDenial(parent, arrivedAt, explainCancellation(ctx), request.Table)
 	case request.Limit < 1 || request.Limit > api.MaxRangeRows:
 		return api.ChangesPage{}, fmt.Errorf("LIMIT is %d; expected 1 to %d", request.Limit, api.MaxRangeRows)
 	case request.Block > api.MaxChangesBlock:
@@ -118,7 +120,7 @@ func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.C
 	page, err := a.server.feed.ReadChanges(ctx, request)
 	a.server.waitForLoop(ctx)
 	if ctx.Err() != nil {
-		return api.ChangesPage{}, explainCancellation(ctx)
+		return api.ChangesPage{}, a.reviewFeedDenial(parent, arrivedAt, explainCancellation(ctx), request.Table)
 	}
 	return page, err
 }
@@ -148,10 +150,28 @@ func (a Access) checkFeedAccess(state *metadata.State, tableName string) error {
 	if a.server.config.Upstream != nil && state.FindTable(tableName) == nil {
 		return nil // A table also leaves a router's state when a right on it ends. The node says which has happened.
 	}
-	if table := a.state.FindTable(tableName); table != nil && state.GetTable(table.ID) == nil {
-		return api.Errorf(api.CodeErr, "table %q was dropped", tableName)
+	if table := a.state.FindTable(tableName); table == nil || state.GetTable(table.ID) != nil {
+		return nil
 	}
-	return nil
+	if later := state.FindTable(tableName); later != nil && later.ReplacesAfter != (api.Position{}) {
+		return errFeedStateChanged // The cursor may be the later table's, and the next command checks that.
+	}
+	return api.Errorf(api.CodeErr, "table %q was dropped", tableName)
+}
+
+var errFeedStateChanged = api.Errorf(api.CodeRefused,
+	"the table or the user's right has changed since this node's control state at the command's arrival").
+	WithReason(api.ErrorBehind)
+
+// reviewFeedDenial returns the reply to a command that cause has ended. The state behind a drop may precede arrivedAt.
+func (a Access) reviewFeedDenial(ctx context.Context, arrivedAt host.Time, cause *api.Error, tableName string) error {
+	if cause.Code != api.CodeErr {
+		return cause
+	}
+	if err := a.server.confirmDenial(ctx, arrivedAt, cause); err != nil {
+		return err
+	}
+	return cmp.Or(a.checkFeedAccess(a.server.GetState(), tableName), error(errFeedStateChanged))
 }
 
 // waitForLoop returns once the loop has applied every view that was posted before the call, or ctx has ended.

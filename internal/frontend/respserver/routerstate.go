@@ -63,6 +63,7 @@ func selectRouterState(state *metadata.State, user string) *metadata.State {
 		if auth.Authorize(state, user, auth.Read, table.Name) == nil {
 			selected.Tables = append(selected.Tables, metadata.Table{
 				ID: table.ID, Name: table.Name, DictionaryMode: table.DictionaryMode, Dictionaries: table.Dictionaries,
+				ReplacesAfter: table.ReplacesAfter,
 			})
 		}
 	}
