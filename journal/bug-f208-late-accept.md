@@ -10,7 +10,4 @@
 
 **Test.** `TestPipelinedWriteFromTheAcceptBacklogArrivedBeforeTheAccept` in `internal/frontend/respserver`.
 
-**The same assumption elsewhere.** A throttled process can also take samples while it leaves an accepted socket unread. That was not reproduced on real processes.
-Now every command is at least as old as the kernel's last byte. If that has waited over 200 ms, the samples do not apply, and the command counts from the last read that emptied the socket, within the present epoch.
-`TestPipelinedWriteThatWasReadLate…` shows it. The assumption remains for a socket that is unread for over 400 ms in a running process, and receives more within 200 ms of its read: [F219](bug-f219-throttled-router.md).
-Dropping it altogether would give `UNKNOWN` to every pipelined retry on a connection that was idle since the failure.
+**The same assumption elsewhere.** A throttled process can also take samples while it leaves an accepted socket unread. The fix of [F219](bug-f219-throttled-router.md) removed the assumption.

@@ -8,6 +8,6 @@
 
 **Fix.** The gateway asks the socket, as it does for RESP. 0 of 2,400 attempts then committed.
 
-**Test.** `TestHTTPWriteSeesThatItsClientHasClosed` in `internal/frontend/respserver`.
+**Test.** `TestHTTPStreamSeesThatItsClientHasClosed` in `internal/frontend/clientlistener`.
 
-**Still open.** Later bytes on an HTTP connection that stays open: see [F25](bug-f25-held-attempt.md).
+Since [F219](bug-f219-throttled-router.md), later bytes date no request, also on a connection that stays open.

@@ -7,11 +7,11 @@ It did so too when only the first part of the next TLS record followed it.
 
 **Cause.** The kernel dates only the last byte. The write ended the plain text and the socket was empty, so it got the time of the alert or of the partial record. The gateway renewed it, because only a FIN counted as a close.
 
-**Fix, for RESP.** A write is not the last input if its read ended in an error or inside a TLS record. `crypto/tls` does not tell the latter, so the socket follows the record headers. An `io.EOF` from TLS counts as a close.
+**First fix, for RESP.** The socket followed the record headers, and an `io.EOF` from TLS counts as a close. That missed a complete record without plain text, such as a key update.
+Over HTTPS, 9 of 1,600 attempts still committed, because `net/http` reads the alert on a goroutine of its own.
 
-**Cost.** One header is parsed for each TLS record; not measured. A retry that is followed at once by `close_notify` can get `UNKNOWN`, as one that is followed by a FIN can.
+**Fix.** That of [F219](bug-f219-throttled-router.md): a write gets the kernel's time only if TLS needed the socket's last byte for it. HTTP now gets its plain text through a wrapper above TLS, which also runs the handshake. 0 of 1,600 HTTPS attempts then committed.
 
-**Tests.** `TestWriteIsNotDatedByLaterBytesThatTLSHasRead` and `TestCloseNotifyWithoutFINClosesThePeer` in `internal/frontend/respserver`.
+**Cost.** A retry that is followed at once by `close_notify` can get `UNKNOWN`, as one that is followed by a FIN can.
 
-**Still open.** Over HTTPS, F209's race remains with such a shutdown: 9 of 1,600 attempts committed, and 0 of 500 with the FIN. `net/http` reads the alert on a goroutine of its own, so the gateway cannot ask TLS. No fix was tried.
-`TestKnownBugF217HTTPSWriteMissesACloseNotifyWithoutFIN` shows the missed close. By the code, a complete record without plain text, such as a key update, also still dates the RESP write before it; that was not reproduced.
+**Tests.** `TestWriteIsNotDatedByLaterBytesThatTLSHasRead` and `TestCloseNotifyWithoutFINClosesThePeer` in `internal/frontend/respserver`, and `httpstream_linux_test.go` in `internal/frontend/clientlistener`.

@@ -18,7 +18,7 @@ From cluster version 4 on, the write states when it arrived, and the leader logs
 
 | Question | Answer |
 |---|---|
-| When did it arrive? | For a connection's last bytes, `TCP_INFO` says so, also across a pause. Earlier bytes followed the last read that emptied the socket |
+| When did it arrive? | For a connection's last bytes, `TCP_INFO` says so, also across a pause. Earlier bytes followed the last time at which the socket was [known to be empty](bug-f219-throttled-router.md) |
 | What is that on the leader's clock? | Replies carry that clock, which gives a lower bound on the offset. The gateway uses readings from 400 ms before the arrival, so a stop of its own clock only makes the write look older |
 | Does a prompt retry pass? | The refusal's way through the client to any gateway is no shorter than the leader's direct way. An attempt on the connection of the failed one is exempt, since the two are in order |
 | What did earlier leaders refuse? | A failure is answered only after a majority has answered a flagged epoch query. Each promise lists the last 64 such requests, and says how long ago its sender dropped one, or started |
@@ -41,13 +41,12 @@ A write that aborts only as a dependent while a resend waits for it is no failur
 - Up to two system calls for each read of a socket that ends in a write with an ID, one for each connection, and a few bytes in each such request.
 - `ABORTED` under an ID takes one more round trip to a majority. `REFUSED` and `ERR` take theirs also with `trust_clocks`.
 - If over 64 writes with IDs have failed shortly before a failover, or most members have restarted, the older uncommitted writes with IDs get `UNKNOWN` instead of being resent.
-- A retry can get `UNKNOWN` once if it arrives on another connection within 750 ms, with further commands behind it.
+- A retry can get `UNKNOWN` once if it arrives on another open connection within 50 ms, with further commands behind it.
 
 **Tests.** `internal/verify/sim/cases_held_attempt_test.go`, and `tests/protocol/held_attempt_test.go`. 4,000 seeds from 31,000,000 on passed.
 
 **Still open.** If a gateway's clocks stop across a failover and the client keeps its connection open, the attempt can pass a refusal by the former leader: no reading relates the two clocks.
-`TestKnownBugF25…` in the simulator shows it. A wait in a socket under 20 ms is known only to two kernel ticks. Over HTTP, a request that a later one of its pipeline follows counts from that one's arrival, as it does from any later bytes:
-`net/http` and TLS do not tell whether they hold more input, and dating every request like a pipelined one would fail prompt retries.
-A former leader's refusals do not apply to a wait in a [relay of release 0.3.0](bug-f200-pipeline-in-a-relay.md), or to the earlier commands of a read in a router that has no gateway for the user yet, if more input has followed the failover.
-Their bound may be the last use of an idle connection, which would fail first attempts after any restart of the members. `TestKnownBugF25…` in `tests/protocol` and `tests/cli` show these three.
+`TestKnownBugF25…` in the simulator shows it. A wait in a socket under 20 ms is known only to two kernel ticks.
+A former leader's refusals do not apply to a wait in a [relay of release 0.3.0](bug-f200-pipeline-in-a-relay.md). Its bound is the takeover, which would fail first attempts after the restarts of every upgrade. `TestKnownBugF25…` in `tests/cli` shows it.
+The fix of [F219](bug-f219-throttled-router.md) closed two other cases: an HTTP pipeline, and a router's first login across a failover.
 An attempt that reaches the machine after the refusal is [F93](bug-f93-late-attempt.md).

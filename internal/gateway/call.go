@@ -44,12 +44,8 @@ type Call struct {
 	Trace stages.Trace
 	// ArrivedAt is the earliest time at which the request can have reached this process. The default is that of Submit.
 	ArrivedAt host.Time
-	// UnreadSince, unless 0, says that ArrivedAt may omit a wait in the socket, which began no earlier than this.
+	// UnreadSince, unless 0, says that ArrivedAt omits a wait in a relay of release 0.3.0, which began after this.
 	UnreadSince host.Time
-	// IsRelayed says that the wait may have been while this process was running: in another one, or for a slow reader.
-	IsRelayed bool
-	// HasArrivalMark says that the other process has supplied UnreadSince, and keeps it recent on an idle connection.
-	HasArrivalMark bool
 	// arrivalContact is valid if hasArrivalContact is set. See SetArrivalContact.
 	arrivalContact    api.Position
 	hasArrivalContact bool

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"sort"
 	"time"
 
@@ -136,23 +135,11 @@ func (g *Gateway) stampArrivalTime(call *Call) {
 	if !request.HasArrivalTime {
 		return
 	}
-	arrivedAt := min(call.ArrivedAt, cmp.Or(call.UnreadSince, call.ArrivedAt))
-	if call.HasArrivalMark {
-		request.ArrivalTime = g.leaderClock.convertTime(arrivedAt)
-		return
+	request.ArrivalTime = g.leaderClock.convertTime(call.ArrivedAt)
+	if call.UnreadSince != 0 {
+		// It is the time of a takeover, which the restarts of an upgrade have followed. So it counts only within this epoch.
+		request.ArrivalTime = min(request.ArrivalTime, max(g.leaderClock.convertTime(call.UnreadSince), 1))
 	}
-	// This process was reading its sockets at a sample.
-	sample, readingAt := &call.arrivalSample, call.ArrivedAt
-	if sample.epoch != 0 {
-		readingAt = sample.sampledAt
-	}
-	arrivalTime := g.leaderClock.convertTime(max(arrivedAt, readingAt))
-	if sample.epoch == 0 || call.IsRelayed {
-		// UnreadSince may be the last use of an idle connection, which any restart of the members has followed. So it counts
-		// only within this epoch.
-		arrivalTime = max(min(arrivalTime, g.leaderClock.convertTime(arrivedAt)), min(arrivalTime, 1))
-	}
-	request.ArrivalTime = arrivalTime
 }
 
 // addKnowledge precedes addToBatch. A batch has one Known, so a renewed write shares none with an older sample.

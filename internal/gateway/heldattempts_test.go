@@ -71,26 +71,20 @@ func TestExpiredRenewalsOfAPipelineFailTogether(t *testing.T) {
 	require.False(t, f.gateway.HasCalls())
 }
 
-func TestWriteFromARelayMayHaveWaitedSinceTheLastRead(t *testing.T) {
+func TestWriteFromARelayWithoutMarksMayHaveWaitedSinceTheTakeover(t *testing.T) {
 	f := newFixture(t, Config{})
 	g, startTime := f.gateway, f.host.Now()
 	for elapsed := knownSampleInterval; elapsed <= 5*time.Second; elapsed += knownSampleInterval {
 		g.leaderClock.addReading(f.state.Epoch, elapsed, startTime+elapsed, startTime+elapsed)
 	}
-	getArrivalTime := func(isRelayed bool, unreadSince time.Duration) time.Duration {
-		call := &Call{ArrivedAt: startTime + 5*time.Second, UnreadSince: startTime + unreadSince, IsRelayed: isRelayed}
+	getArrivalTime := func(arrivedAt, unreadSince time.Duration) time.Duration {
+		call := &Call{ArrivedAt: startTime + arrivedAt, UnreadSince: startTime + unreadSince}
 		call.Request.Origin = 1
-		call.arrivalSample = knownSample{epoch: f.state.Epoch, sampledAt: startTime + 4*time.Second}
 		g.stampArrivalTime(call)
 		return call.Request.ArrivalTime
 	}
-	require.Equal(t, 4*time.Second, getArrivalTime(false, time.Second))
-	require.Equal(t, time.Second, getArrivalTime(true, time.Second))
-	require.Positive(t, getArrivalTime(true, -time.Hour))
-
-	// A mark from before the election exposes the write to the refusals of earlier leaders.
-	call := &Call{ArrivedAt: startTime + 5*time.Second, UnreadSince: startTime - time.Second, HasArrivalMark: true}
-	call.Request.Origin = 1
-	g.stampArrivalTime(call)
-	require.Negative(t, call.Request.ArrivalTime)
+	require.Equal(t, time.Second, getArrivalTime(5*time.Second, time.Second))
+	require.Positive(t, getArrivalTime(5*time.Second, -time.Hour))
+	// An arrival before the election exposes the write to the refusals of earlier leaders.
+	require.Negative(t, getArrivalTime(-2*time.Second, -time.Hour))
 }

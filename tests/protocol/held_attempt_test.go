@@ -2,6 +2,8 @@ package protocol_test
 
 import (
 	"bufio"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -134,8 +136,7 @@ func TestAttemptOfAnOpenConnectionInABriefPauseHasNoEffectAfterItsResendWasRefus
 	}
 }
 
-// Correct: the booking has no effect, because it had reached the node before its resend was refused.
-func TestKnownBugF25AttemptInAnHTTPPipelineCommitsAfterARefusal(t *testing.T) {
+func TestAttemptInAnHTTPPipelineHasNoEffectAfterARefusal(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", Settings: []string{"lease=2s"}})
 	leader, replica := findLeaderAndReplica(t, cluster)
@@ -153,13 +154,14 @@ func TestKnownBugF25AttemptInAnHTTPPipelineCommitsAfterARefusal(t *testing.T) {
 	first.sendLine(formatHTTPRequest("/v1/get", `{"table": "sailings", "key": "s"}`))
 	second.requireSuccess("PUT sailings s 2")
 	responses := bufio.NewReader(first)
-	for range 2 {
+	for _, expected := range []string{`"sailings"`, "while this one waited"} {
 		response, err := http.ReadResponse(responses, nil)
 		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, http.StatusOK, response.StatusCode)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Contains(t, string(body), expected)
 	}
-	require.Equal(t, "alice", second.requireSuccess("GET bookings seat").GetField("value").GetText())
+	require.Equal(t, resp.TypeNull, second.requireSuccess("GET bookings seat").Type)
 }
 
 func TestAttemptBehindAFirstLoginHasNoEffectAfterAFormerLeadersRefusal(t *testing.T) {
@@ -167,10 +169,9 @@ func TestAttemptBehindAFirstLoginHasNoEffectAfterAFormerLeadersRefusal(t *testin
 	require.False(t, commitsBehindAFirstLogin(t, false))
 }
 
-// Correct: the booking has no effect, because it had reached the router before its resend was refused.
-func TestKnownBugF25AttemptBehindAFirstLoginPassesAFormerLeadersRefusal(t *testing.T) {
+func TestAttemptBehindAFirstLoginIsNotDatedByInputThatFollowsASwitchover(t *testing.T) {
 	t.Parallel()
-	require.True(t, commitsBehindAFirstLogin(t, true))
+	require.False(t, commitsBehindAFirstLogin(t, true))
 }
 
 // commitsBehindAFirstLogin holds a booking in a paused router across a refusal of its resend and a switchover.

@@ -16,9 +16,3 @@ func acceptDescriptor(*net.TCPListener) (int, netip.Addr, error) {
 }
 
 func limitUnsentBytes(int, int) error { return nil }
-
-// MeasureInputAge needs Linux.
-func MeasureInputAge(int) (age time.Duration, isKnown bool) { return 0, false }
-
-// MeasureBacklogWait needs Linux.
-func MeasureBacklogWait(int) time.Duration { return 0 }

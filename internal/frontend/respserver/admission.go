@@ -61,9 +61,8 @@ func (s *Server) admitSingleCall(ctx context.Context, call *gateway.Call) {
 	if accepted != nil && !accepted.HasSentRequest.Swap(true) {
 		call.Ticket.MarkFirstRequest()
 	}
-	if accepted != nil && hasClientID(call) {
-		call.ArrivedAt = max(s.readClock()-accepted.MeasureInputAge(), 1)
-		call.Session.Peer = httpPeer{accepted}
+	if stream := clientlistener.FindHTTPStream(ctx); stream != nil && hasClientID(call) {
+		call.ArrivedAt, call.Session.Peer = stream.GetArrivalTime(), stream
 	}
 }
 

@@ -7,9 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
-	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -29,7 +28,6 @@ func acceptLate(t *testing.T, input string, delay time.Duration) (net.Conn, *cli
 	return client, accepted.(*clientlistener.Conn)
 }
 
-// The gateway trusts UnreadSince only back to its own last sample, which says nothing about the accept backlog.
 func TestPipelinedWriteFromTheAcceptBacklogArrivedBeforeTheAccept(t *testing.T) {
 	const delay = 200 * time.Millisecond
 	m := newServerModel(t)
@@ -45,8 +43,8 @@ func TestPipelinedWriteFromTheAcceptBacklogArrivedBeforeTheAccept(t *testing.T) 
 	require.Less(t, m.inbox[0].call.ArrivedAt, m.loop.Time-delay/2)
 }
 
-// A throttled process can take samples while it leaves a socket unread.
-func TestPipelinedWriteThatWasReadLateDoesNotRelyOnTheGatewaysSamples(t *testing.T) {
+// A throttled process polls while it leaves a socket unread, whose client keeps sending.
+func TestPipelinedWriteCountsFromTheLastPollThatFoundItsSocketEmpty(t *testing.T) {
 	m := newServerModel(t)
 	m.loop.Time = time.Hour
 	client, accepted := acceptLate(t, "", 0)
@@ -54,25 +52,23 @@ func TestPipelinedWriteThatWasReadLateDoesNotRelyOnTheGatewaysSamples(t *testing
 	require.NoError(t, err)
 	c.setIdentity(auth.Identity{Name: "first"})
 	c.readsBeforePolling = 10
-	_, err = client.Write([]byte("PUT t k v ID r\r\nPUT t k v ID s\r\nPING\r\n"))
-	require.NoError(t, err)
-	require.NoError(t, client.(*net.TCPConn).CloseWrite())
-	time.Sleep(2 * maxPromptInputAge)
-	require.ErrorContains(t, c.readCommands(), "EOF")
-	require.Len(t, m.inbox, 2)
-	for _, submitted := range m.inbox {
-		require.Less(t, submitted.call.ArrivedAt, m.loop.Time-maxPromptInputAge)
-		require.True(t, submitted.call.IsRelayed)
+	c.socket.tracker.StartWatch(c.socket.descriptor)
+	sentBytes := 0
+	for _, input := range []string{"", "", "PUT t k v ID r\r\n", "", "PING\r\n"} {
+		count, err := client.Write([]byte(input))
+		require.NoError(t, err)
+		sentBytes += count
+		waitForUnreadBytes(t, c, sentBytes)
+		m.loop.Time += time.Hour
+		m.arrivalMonitor.Poll()
 	}
+	require.NoError(t, client.(*net.TCPConn).CloseWrite())
+	require.ErrorContains(t, c.readCommands(), "EOF")
+	require.Len(t, m.inbox, 1)
+	require.Equal(t, 3*time.Hour, m.inbox[0].call.ArrivedAt)
 }
 
-func TestHTTPWriteSeesThatItsClientHasClosed(t *testing.T) {
-	client, accepted := acceptLate(t, "unread", 0)
-	call := &gateway.Call{Request: api.Request{Kind: api.KindWrite}, IDText: []byte("r"), Session: new(gateway.Session)}
-	call.Request.ID = api.HashRequestID(call.IDText)
-	newServerModel(t).admitSingleCall(accepted.GetRequestContext(), call)
-	require.NotNil(t, call.Session.Peer)
-	require.False(t, call.Session.Peer.HasClosed())
-	require.NoError(t, client.Close())
-	require.Eventually(t, call.Session.Peer.HasClosed, time.Minute, time.Millisecond)
+func waitForUnreadBytes(t *testing.T, c *connection, expectedBytes int) {
+	require.Eventually(t, func() bool { return arrival.CountUnreadBytes(c.socket.descriptor) >= expectedBytes },
+		time.Minute, time.Millisecond)
 }

@@ -2,39 +2,26 @@ package respserver
 
 import (
 	"crypto/tls"
-	"crypto/x509"
+	"fmt"
 	"io"
-	"net"
-	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/frontend/arrival/tlstest"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// dialSecure completes a handshake with the server that startServer returns, and returns the client.
-func dialSecure(t *testing.T, tcp net.Conn, startServer func(*tls.Config) *tls.Conn) *tls.Conn {
-	certificateSource := httptest.NewTLSServer(nil)
-	certificateSource.Close()
-	config := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1", DynamicRecordSizingDisabled: true}
-	config.RootCAs.AddCert(certificateSource.Certificate())
-	client, server, result := tls.Client(tcp, config), startServer(certificateSource.TLS), make(chan error, 1)
-	go func() { result <- client.Handshake() }()
-	require.NoError(t, server.Handshake())
-	require.NoError(t, <-result)
-	return client
-}
-
-func (m *serverModel) connectSecure() (client *tls.Conn, c *connection) {
+func (m *serverModel) connectSecure() (client *tlstest.Client, c *connection) {
 	m.loop.Time = time.Hour
 	tcp, accepted := acceptLate(m.t, "", 0)
-	client = dialSecure(m.t, tcp, func(config *tls.Config) *tls.Conn {
+	client = tlstest.Connect(m.t, tcp, func(config *tls.Config) error {
 		var err error
 		c, err = newConnection(m.Server, accepted, config)
 		require.NoError(m.t, err)
-		return c.stream.(*tls.Conn)
+		return c.stream.(*tls.Conn).Handshake()
 	})
 	c.setIdentity(auth.Identity{Name: "first"})
 	c.readsBeforePolling = 10
@@ -77,30 +64,28 @@ func TestMarkOfAFullRelayAdvancesAndPrecedesTheUnreadInput(t *testing.T) {
 }
 
 func TestWriteIsNotDatedByLaterBytesThatTLSHasRead(t *testing.T) {
-	for name, trailingBytes := range map[string]string{
-		"nothing": "", "close_notify": "", "partial header": "\x17\x03", "partial body": "\x17\x03\x03\x00\x40body",
-	} {
-		t.Run(name, func(t *testing.T) {
-			m := newServerModel(t)
-			client, c := m.connectSecure()
-			_, err := client.Write([]byte("PUT t k v ID r\r\n"))
-			require.NoError(t, err)
-			_, err = client.NetConn().Write([]byte(trailingBytes))
-			require.NoError(t, err)
-			if name == "close_notify" {
-				require.NoError(t, client.CloseWrite())
-			}
-			result := make(chan error, 1)
-			go func() { result <- c.readCommands() }()
-			require.Eventually(t, func() bool {
-				m.mutex.Lock()
-				defer m.mutex.Unlock()
-				return len(m.inbox) == 1
-			}, time.Minute, time.Millisecond)
-			c.socket.stopReading()
-			require.Error(t, <-result)
-			require.Equal(t, name != "nothing", m.inbox[0].call.UnreadSince != 0)
-		})
+	for _, trailer := range append(tlstest.ListTrailers(), "nothing") {
+		// A write of idleBufferBytes ends the first read, and its trailer is in the second one.
+		for _, writeBytes := range []int{100, idleBufferBytes, 40_000} {
+			t.Run(fmt.Sprint(trailer, "/", writeBytes), func(t *testing.T) {
+				m := newServerModel(t)
+				client, c := m.connectSecure()
+				const format = "PUT t k %s ID r\r\n"
+				input := fmt.Sprintf(format, strings.Repeat("v", writeBytes-len(format)+len("%s")))
+				client.Send(input, trailer)
+				m.loop.Time += time.Hour
+				result := make(chan error, 1)
+				go func() { result <- c.readCommands() }()
+				require.Eventually(t, func() bool {
+					m.mutex.Lock()
+					defer m.mutex.Unlock()
+					return len(m.inbox) == 1
+				}, time.Minute, time.Millisecond)
+				c.socket.stopReading()
+				require.Error(t, <-result)
+				require.Equal(t, trailer == "nothing", m.inbox[0].call.ArrivedAt > time.Hour)
+			})
+		}
 	}
 }
 
@@ -109,18 +94,4 @@ func TestCloseNotifyWithoutFINClosesThePeer(t *testing.T) {
 	require.NoError(t, client.CloseWrite())
 	require.ErrorIs(t, c.readCommands(), io.EOF)
 	require.True(t, c.socket.HasClosed())
-}
-
-// Correct: HasClosed is true, so that the gateway does not renew a write that the alert has made look new.
-func TestKnownBugF217HTTPSWriteMissesACloseNotifyWithoutFIN(t *testing.T) {
-	tcp, accepted := acceptLate(t, "", 0)
-	var server *tls.Conn
-	client := dialSecure(t, tcp, func(config *tls.Config) *tls.Conn {
-		server = tls.Server(accepted, config)
-		return server
-	})
-	require.NoError(t, client.CloseWrite())
-	_, err := server.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
-	require.False(t, httpPeer{accepted}.HasClosed(), "F217 is fixed: make this a regression test")
 }

@@ -15,26 +15,6 @@ import (
 // The relay stores a time by which no byte had arrived that the successor has yet to read. The successor loads the time
 // before it reads. So the time precedes every byte of that read, wherever either is paused.
 
-// arrivalCheckpoint says that the bytes of a stream from offset on arrived after arrivedAfter. It dates the input of a
-// queue that is never empty. The zero value is no checkpoint.
-type arrivalCheckpoint struct {
-	offset       int64
-	arrivedAfter host.Time
-}
-
-// advance returns a time that precedes the bytes from readOffset on, if readOffset has reached c or next. Then next
-// replaces c.
-func (c *arrivalCheckpoint) advance(readOffset int64, next arrivalCheckpoint) (arrivedAfter host.Time, isReached bool) {
-	reached := *c
-	if readOffset >= next.offset {
-		reached = next
-	} else if readOffset < c.offset {
-		return 0, false
-	}
-	*c = next
-	return reached.arrivedAfter, reached != arrivalCheckpoint{}
-}
-
 // arrivalMarkCount is the kernel's default limit of open files. Unused marks take no memory.
 const arrivalMarkCount = 1 << 20
 

@@ -67,16 +67,14 @@ type connection struct {
 	connectionMode
 	parser   resp.Parser
 	inputAge inputAge
-	// drainedAt precedes the commands that have not started. It is the time of the last read that left the socket empty,
-	// or when the connection was established. If isRelayed is set, only arrivalMark advances it.
-	drainedAt   host.Time
-	arrivalMark ArrivalMark
-	// initialInputBytes had arrived before this process began to read. It is 0 once their commands have started.
-	initialInputBytes int64
-	isImported        bool
+	// arrivedAfter precedes the commands that have been read and have not started.
+	arrivedAfter host.Time
+	// A relay supplies arrivalMark. With one of release 0.3.0, undatedSince is set instead, to the time of the takeover.
+	arrivalMark  ArrivalMark
+	undatedSince host.Time
 	// isBufferFull says that TLS may hold more than the last read has returned. isRelayed marks a predecessor's socket.
 	isBufferFull, isRelayed bool
-	// hasTrailingInput says that an alert or an incomplete TLS record may follow the plain text of the last read.
+	// hasTrailingInput says that bytes without plain text, such as an alert, have followed the last plain text.
 	hasTrailingInput bool
 	admission        admissionState
 	// worker is the poller's goroutine while that acts as the reader, and otherwise nil.
@@ -117,15 +115,15 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 		return c, err
 	}
 	c.isRelayed = accepted.LocalAddr().Network() == "unix"
-	c.drainedAt = max(c.activity.openedAt-clientlistener.MeasureBacklogWait(c.socket.descriptor), 1)
-	if tlsConfig == nil { // No command precedes a handshake.
-		c.initialInputBytes = int64(countUnreadBytes(c.socket.descriptor))
-	}
+	c.socket.tracker.Initialize(&server.arrivalMonitor, c.socket.descriptor)
 	return c, nil
 }
 
 func (c *connection) start(handshakeContext context.Context) {
 	c.accepted.OnDiscard(c.abort)
+	if c.arrivalMark.table == nil {
+		c.socket.tracker.StartWatch(c.socket.descriptor)
+	}
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		c.setReadTimeout(true)
 		if err := secure.HandshakeContext(handshakeContext); err != nil {

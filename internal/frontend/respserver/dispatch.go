@@ -41,14 +41,12 @@ type dispatcher struct {
 	isForwarded bool
 	// isLastInput says that the current command ends the input that has been read.
 	isLastInput bool
-	// lastByteAt is when the kernel last received input, or 0 until a command of this read needs it.
-	lastByteAt host.Time
 }
 
 // dispatchInput starts every complete command in input and returns their total size.
 func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
 	d := dispatcherPool.Get().(*dispatcher)
-	d.connection, d.readAt, d.lastByteAt = c, c.server.readClock(), 0
+	d.connection, d.readAt = c, c.server.readClock()
 	c.activity.readAt.Store(int64(d.readAt))
 	for size := 1; size > 0 && consumed < len(input) && err == nil; consumed += size {
 		d.waitForCapacity()

@@ -56,6 +56,7 @@ type modelClient struct {
 func newServerModel(t *testing.T) *serverModel {
 	m := &serverModel{t: t, loop: hosttest.New()}
 	m.Server = New(Config{Host: m.loop, Post: func(call func()) { call() }})
+	m.arrivalMonitor.IsManual = true
 	rights := map[string]string{"*": "write"}
 	users := []metadata.User{{Name: "first", Rights: rights}, {Name: "second", Rights: rights}}
 	m.state.Store(&metadata.State{Users: users})

@@ -4,12 +4,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/gateway"
 )
-
-// maxPromptInputAge is half of the time within which the gateway assumes that a running process reads its sockets.
-const maxPromptInputAge = 200 * time.Millisecond
 
 var errOldInput = api.Errorf(api.CodeRefused,
 	"the command waited behind earlier ones for a quarter of request_id_retention; closing the connection").WithReason(
@@ -71,27 +68,12 @@ func (d *dispatcher) stampArrival(call *gateway.Call) {
 	}
 }
 
-// stampSocketWait covers the time that call may have spent in the socket, as during a pause of this process. The kernel
-// knows only when the connection's last byte arrived. An earlier one followed the last read that left the socket empty.
+// stampSocketWait covers the time that call may have spent in the socket, as during a pause of this process.
 func (d *dispatcher) stampSocketWait(call *gateway.Call) {
 	c := d.connection
-	isKnown := false
-	if d.isLastInput || d.lastByteAt == 0 {
-		var age time.Duration
-		now := c.server.readClock()
-		age, isKnown = clientlistener.MeasureInputAge(c.socket.descriptor)
-		d.lastByteAt = max(now-age, 1)
-	}
-	call.ArrivedAt = min(call.ArrivedAt, d.lastByteAt)
-	if d.isLastInput && isKnown && countUnreadBytes(c.socket.descriptor) == 0 {
-		return
-	}
-	call.UnreadSince = c.drainedAt
-	call.IsRelayed = c.isRelayed || (c.isImported && c.initialInputBytes > 0) || d.readAt-d.lastByteAt > maxPromptInputAge
-	call.HasArrivalMark = c.arrivalMark.table != nil
-	if !c.isImported && c.initialInputBytes > 0 {
-		// It has waited in the accept backlog, perhaps while this process was reading other sockets.
-		call.ArrivedAt = min(call.ArrivedAt, c.drainedAt)
+	call.ArrivedAt, call.UnreadSince = c.arrivedAfter, c.undatedSince
+	if d.isLastInput && !c.isRelayed {
+		call.ArrivedAt = c.socket.tracker.MeasureLastByteTime(c.socket.descriptor)
 	}
 }
 
@@ -99,7 +81,7 @@ func (d *dispatcher) stampSocketWait(call *gateway.Call) {
 // counts from the takeover, and a write that was refused for its age would be refused at every retry on this connection.
 func (c *connection) closeIfUndated(call *gateway.Call) {
 	err := call.Response.Error
-	if err != nil && err.Reason == api.ErrorBehind && call.Request.HasArrivalTime && c.isRelayed && !call.HasArrivalMark {
+	if err != nil && err.Reason == api.ErrorBehind && call.Request.HasArrivalTime && call.UnreadSince != 0 {
 		c.CloseAfterReplies()
 	}
 }
@@ -108,18 +90,7 @@ func (c *connection) closeIfUndated(call *gateway.Call) {
 func (s *socket) HasClosed() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.descriptor < 0 || s.hasInputEnded.Load() || hasPeerClosed(s.descriptor)
-}
-
-// httpPeer implements gateway.Peer. The end of a request's context follows a close too late to stop a renewal.
-type httpPeer struct{ *clientlistener.Conn }
-
-func (p httpPeer) HasClosed() bool {
-	hasClosed := true
-	if raw, err := p.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { hasClosed = hasPeerClosed(int(descriptor)) }) // It fails after Close.
-	}
-	return hasClosed
+	return s.descriptor < 0 || s.hasInputEnded.Load() || arrival.HasPeerClosed(s.descriptor)
 }
 
 // advanceMark runs when every complete command that was read has started, and TLS holds no complete record. That is so
@@ -129,7 +100,7 @@ func (a *inputAge) advanceMark(s *socket) {
 		return
 	}
 	now := time.Now()
-	unreadBytes := countUnreadBytes(s.descriptor)
+	unreadBytes := arrival.CountUnreadBytes(s.descriptor)
 	if unreadBytes == 0 {
 		*a = inputAge{}
 		return

@@ -88,6 +88,7 @@ func (c *connection) readCommands() (err error) {
 		}
 		previousBytes := len(buffer.data)
 		readErr := c.fillBuffer(&buffer)
+		c.arrivedAfter = c.socket.tracker.GetLowerBound() // extendIdleRead reads while complete commands are buffered.
 		if readErr == nil && buffer.isLarge() {
 			readErr = buffer.pacer.paceRead(c.accepted.Context, c, len(buffer.data)-previousBytes)
 		}
@@ -96,7 +97,6 @@ func (c *connection) readCommands() (err error) {
 		}
 		filled := len(buffer.data) == cap(buffer.data)
 		c.isBufferFull = filled
-		c.hasTrailingInput = readErr != nil || c.socket.records.isInsideRecord()
 		if errors.Is(readErr, io.EOF) {
 			c.socket.hasInputEnded.Store(true)
 		}
@@ -108,15 +108,9 @@ func (c *connection) readCommands() (err error) {
 			return err
 		}
 		c.classifyRead(consumed == len(buffer.data) && !filled)
-		if c.socket.readBytes >= c.initialInputBytes {
-			c.initialInputBytes = 0
-		}
 		if !filled {
 			c.localBytes = 0
 			c.inputAge.advanceMark(&c.socket)
-		}
-		if !filled && c.socket.isDrained && !c.isRelayed {
-			c.drainedAt = c.socket.emptyAt
 		}
 		if consumed > maxPolledReadBytes {
 			c.readsBeforePolling = pollerReentryReads
@@ -139,6 +133,9 @@ func (c *connection) fillBuffer(buffer *readBuffer) error {
 	for len(buffer.data) < cap(buffer.data) {
 		count, err := c.stream.Read(buffer.data[len(buffer.data):cap(buffer.data)])
 		buffer.data = buffer.data[:len(buffer.data)+count]
+		if count > 0 {
+			c.hasTrailingInput = err != nil || c.socket.splitter.IsHolding
+		}
 		if errors.Is(err, syscall.EAGAIN) {
 			break
 		}

@@ -57,6 +57,8 @@ func runSegments(stream []byte, getSize func() int) (output string, requests []s
 	accepted := &clientlistener.Conn{Context: context.Background()}
 	c := &connection{isIdentified: true, server: server, accepted: accepted, stream: &replies}
 	c.connectionMode = newConnectionMode()
+	server.arrivalMonitor.ReadClock = server.readClock
+	c.socket.tracker.Initialize(&server.arrivalMonitor, -1)
 	server.config.PostAndRun = func(func()) {
 		for _, next := range server.inbox {
 			call := next.call

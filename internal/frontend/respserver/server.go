@@ -22,6 +22,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/flow/overload"
+	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
@@ -122,6 +123,7 @@ type Server struct {
 	adminQueues      *adminQueues
 	backupNodes      backupNodes
 	arrivalTables    arrivalTables
+	arrivalMonitor   arrival.Monitor
 	pageQueue        *fairshare.UserQueue
 	inputQueues      inputQueues
 	// inputPool holds the buffers of incomplete requests, and outputPool the replies that outputBytes sums.
@@ -185,6 +187,7 @@ func New(config Config) *Server {
 		pageQueue:     fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
 		inputQueues:   newInputQueues(),
 	}
+	s.arrivalMonitor.ReadClock = s.readClock
 	if config.ReadLocal != nil {
 		gatewayConfig.ReadLocal = func(request *api.Request, done func(api.Response, bool)) {
 			s.readLocal(request, func(response api.Response, served bool) {

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tervola/quorate/internal/base/nonblocking"
+	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
-	"github.com/tervola/quorate/internal/host"
 )
 
 // blockingFile is a descriptor that is registered with the Go runtime, so that goroutines can wait on it.
@@ -48,15 +48,9 @@ type socket struct {
 	polled             bool
 	remainingReadCount int
 	readBytes          int64
-	// isDrained says that the last Read with any input has left none in the kernel.
-	isDrained bool
-	// emptyAt precedes the last system call that found or left no input in the kernel. arrivedAfter is the value that it
-	// had before the last call with any input, and so precedes that input. Both are 0 until there is such a call.
-	emptyAt, arrivedAfter host.Time
-	// checkpoint advances emptyAt in a relay whose socket stays full.
-	checkpoint arrivalCheckpoint
-	// records stays zero without TLS.
-	records recordTracker
+	tracker            arrival.Tracker
+	// splitter stays zero without TLS.
+	splitter arrival.Splitter
 	// skipsWait makes Read behave as if the socket were polled.
 	skipsWait bool
 	// prefix is input that has been read from descriptor but not parsed, of a connection that changes its process.
@@ -86,11 +80,17 @@ func (s *socket) initialize(tcp clientlistener.Socket, c *connection) error {
 }
 
 // Read implements io.Reader.
-func (s *socket) Read(buffer []byte) (count int, err error) {
-	hadPrefix := len(s.prefix) > 0
+func (s *socket) Read(buffer []byte) (int, error) {
+	if _, isSecure := s.connection.stream.(*tls.Conn); isSecure {
+		return s.splitter.Read(s.readInput, buffer)
+	}
+	return s.readInput(buffer)
+}
+
+func (s *socket) readInput(buffer []byte) (count int, err error) {
 	defer func() {
 		if s.readBytes += int64(count); count > 0 {
-			s.isDrained = count < len(buffer) && !hadPrefix
+			s.connection.hasTrailingInput = true // Until the bytes have yielded plain text.
 		}
 	}()
 	if s.remainingReadCount == 0 {
@@ -121,46 +121,21 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	return s.readDescriptor(nonblocking.ReadSocket, s.descriptor, buffer)
 }
 
-// waitAndRead blocks like the file's Read, but takes the times of readDescriptor after the wait.
-func (s *socket) waitAndRead(buffer []byte) (count int, err error) {
+func (s *socket) waitAndRead(buffer []byte) (int, error) {
 	raw, err := s.file.SyscallConn()
 	if err != nil {
 		return 0, err
 	}
-	waitErr := raw.Read(func(descriptor uintptr) bool {
-		count, err = s.readDescriptor(syscall.Read, int(descriptor), buffer)
-		return !errors.Is(err, syscall.EAGAIN)
+	return arrival.WaitAndRead(raw, func(descriptor int) (int, error) {
+		return s.readDescriptor(syscall.Read, descriptor, buffer)
 	})
-	return count, cmp.Or(waitErr, err)
 }
 
-// readDescriptor takes its times before it calls read, so that a pause in between makes no input look newer.
 func (s *socket) readDescriptor(read func(int, []byte) (int, error), descriptor int, buffer []byte) (int, error) {
-	c := s.connection
-	if c.arrivalMark.table != nil && !s.skipsWait { // With skipsWait, the commands of an earlier read have not started.
-		c.drainedAt = c.server.convertFromSystemTime(c.arrivalMark.getValue().Load())
+	if c := s.connection; c.arrivalMark.table != nil {
+		s.tracker.Reset(c.server.convertFromSystemTime(c.arrivalMark.getValue().Load()))
 	}
-	startedAt := c.server.readClock()
-	count, err := read(descriptor, buffer)
-	if count > 0 {
-		s.arrivedAfter = s.emptyAt
-		if _, isSecure := c.stream.(*tls.Conn); isSecure {
-			s.records.observeInput(buffer[:count])
-		}
-	}
-	if (err == nil && count < len(buffer)) || errors.Is(err, syscall.EAGAIN) {
-		s.emptyAt = startedAt
-	} else if err == nil && s.wasResumed {
-		readOffset := s.readBytes + int64(count)
-		next := arrivalCheckpoint{offset: readOffset + int64(countUnreadBytes(descriptor)), arrivedAfter: startedAt}
-		if arrivedAfter, isReached := s.checkpoint.advance(readOffset, next); isReached {
-			s.emptyAt = max(s.emptyAt, arrivedAfter)
-		}
-	}
-	if count == 0 && err == nil {
-		err = io.EOF
-	}
-	return max(count, 0), err
+	return s.tracker.Read(read, descriptor, buffer)
 }
 
 // SyscallConn implements syscall.Conn until the socket is first polled, and so during a TLS handshake.
@@ -177,6 +152,7 @@ func (s *socket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.descriptor = -1
+	s.tracker.Close()
 	return s.file.Close()
 }
 

@@ -1,13 +1,13 @@
 package respserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"math"
 	"net/netip"
-	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/metadata/auth"
@@ -25,9 +26,6 @@ import (
 // A connection is served until its batch's turn, and a batch waits for the exports of the earlier ones. So the pause of
 // each does not grow with their number.
 const exportBatchSize, exportBatchInterval = 32, time.Millisecond
-
-// idleReadInterval is how often a relay finds an idle socket empty, and so how much too early it may date new input.
-const idleReadInterval = time.Second
 
 // ConnectionState is what a Server knows about a connection without unanswered commands, except for its login.
 type ConnectionState struct {
@@ -125,16 +123,17 @@ func (c *connection) exportConnection() {
 		HasFailedSelect: c.hasFailedSelect, HasReplyTimeout: c.hasReplyTimeout, Input: c.socket.prefix,
 		Name: c.activity.name.Load(), Library: c.activity.library.Load(),
 	}
-	if now := c.server.readClock(); len(exported.Input) > 0 || countUnreadBytes(c.socket.descriptor) > 0 {
+	if len(exported.Input) > 0 || arrival.CountUnreadBytes(c.socket.descriptor) > 0 {
 		exported.InputAge, exported.InputContact = time.Since(c.inputAge.arrivedAfter), c.inputAge.contact
-	} else if !c.isRelayed {
-		c.drainedAt = now
 	}
-	exported.DrainedAt, exported.ArrivalMark = c.server.convertToSystemTime(c.drainedAt), c.arrivalMark
+	drainedAt := cmp.Or(c.undatedSince, c.socket.tracker.GetLowerBound())
+	if !c.isRelayed {
+		drainedAt = c.socket.tracker.MeasureEmptyTime(c.socket.descriptor)
+	}
+	exported.DrainedAt, exported.ArrivalMark = c.server.convertToSystemTime(drainedAt), c.arrivalMark
 	var markErr error
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		c.socket.resumeReading()
-		c.socket.emptyAt, c.socket.arrivedAfter = c.drainedAt, c.drainedAt
 		if exported.ArrivalMark, markErr = c.server.arrivalTables.allocateMark(); markErr == nil {
 			exported.PlainText = &plainTextStream{Conn: secure, connection: c, mark: exported.ArrivalMark}
 			exported.PlainText.UpdateArrivalMark(0)
@@ -188,28 +187,20 @@ type plainTextStream struct {
 	mark       ArrivalMark
 	// The last Read has returned the plain text from chunkOffset to readBytes.
 	chunkOffset, readBytes int64
-	checkpoint             arrivalCheckpoint
+	checkpoint             arrival.Checkpoint
 }
 
 func (s *plainTextStream) Read(buffer []byte) (int, error) {
 	defer s.connection.noteBlock() // The caller may block before it reads again.
-	for {
-		_ = s.connection.socket.SetReadDeadline(time.Now().Add(idleReadInterval)) // On a closed socket the read fails too.
-		count, err := s.Conn.Read(buffer)
-		s.chunkOffset, s.readBytes = s.readBytes, s.readBytes+int64(count)
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return count, err
-		}
-		if count > 0 {
-			return count, nil
-		}
-	}
+	count, err := s.Conn.Read(buffer)
+	s.chunkOffset, s.readBytes = s.readBytes, s.readBytes+int64(count)
+	return count, err
 }
 
 // UpdateArrivalMark relies on TLS reading the socket only when it holds no complete record.
 func (s *plainTextStream) UpdateArrivalMark(queuedBytes int) {
-	next := arrivalCheckpoint{offset: s.chunkOffset, arrivedAfter: s.connection.socket.arrivedAfter}
-	if arrivedAfter, isReached := s.checkpoint.advance(s.chunkOffset-int64(queuedBytes), next); isReached {
+	next := arrival.Checkpoint{Offset: s.chunkOffset, ArrivedAfter: s.connection.socket.tracker.GetLowerBound()}
+	if arrivedAfter, isReached := s.checkpoint.Advance(s.chunkOffset-int64(queuedBytes), next); isReached {
 		s.mark.getValue().Store(s.connection.server.convertToSystemTime(arrivedAfter))
 	}
 }
@@ -245,10 +236,12 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 	c.activity.library.Store(state.Library)
 	c.hasReplyTimeout = state.HasReplyTimeout
 	c.socket.prefix = state.Input
-	c.arrivalMark, c.isImported = state.ArrivalMark, true
-	c.initialInputBytes += int64(len(state.Input))
+	c.arrivalMark = state.ArrivalMark
 	if state.DrainedAt != 0 {
-		c.drainedAt = s.convertFromSystemTime(state.DrainedAt)
+		c.socket.tracker.Reset(s.convertFromSystemTime(state.DrainedAt))
+	}
+	if c.isRelayed && c.arrivalMark.table == nil {
+		c.undatedSince = c.socket.tracker.GetLowerBound()
 	}
 	if state.InputAge > 0 {
 		arrivedAfter := time.Now().Add(-state.InputAge)

@@ -37,7 +37,6 @@ func (a *admission) admitCall(c *call) {
 	c.Ticket = ticket
 	c.IsShed = !isAdmitted
 	c.SetArrivalContact(a.GetContact())
-	c.ArrivedAt = now
 	if a.held.HoldRequest(now, c) {
 		a.host.CountEvent("call_waits_for_credit")
 	} else {

@@ -95,7 +95,7 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 	o.calls = append(o.calls, c)
 	p.calls = append(p.calls, c)
 	s.tracef("%s: %v", n, c)
-	c.UnreadSince = n.clock.read(s.now)
+	c.ArrivedAt = n.clock.read(s.now)
 	p.receiveCall(c)
 	return c
 }

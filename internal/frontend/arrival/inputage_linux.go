@@ -1,4 +1,4 @@
-package clientlistener
+package arrival
 
 import (
 	"sync"
@@ -19,10 +19,10 @@ var getKernelTick = sync.OnceValue(func() time.Duration {
 // minInputWait is twice the longest tick. A shorter age may be an error of measurement, or the usual delay of a reader.
 const minInputWait = 20 * time.Millisecond
 
-// MeasureInputAge returns how long ago the kernel received the last byte on descriptor, to within two ticks. It rounds
+// measureInputAge returns how long ago the kernel received the last byte on descriptor, to within two ticks. It rounds
 // down below minInputWait, so that a prompt retry does not seem to precede the reply that caused it, and up from there
 // on. isKnown is false if descriptor is no TCP socket.
-func MeasureInputAge(descriptor int) (age time.Duration, isKnown bool) {
+func measureInputAge(descriptor int) (age time.Duration, isKnown bool) {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return 0, false
@@ -30,8 +30,8 @@ func MeasureInputAge(descriptor int) (age time.Duration, isKnown bool) {
 	return roundAge(info.Last_data_recv), true
 }
 
-// MeasureBacklogWait returns how long ago a connection was established on which nothing has been sent yet.
-func MeasureBacklogWait(descriptor int) time.Duration {
+// measureBacklogWait returns how long ago a connection was established on which nothing has been sent yet.
+func measureBacklogWait(descriptor int) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return 0
