@@ -45,8 +45,29 @@ A write that aborts only as a dependent while a resend waits for it is no failur
 
 **Tests.** `internal/verify/sim/cases_held_attempt_test.go`, and `tests/protocol/held_attempt_test.go`. 4,000 seeds from 31,000,000 on passed.
 
-**Still open.** If a gateway's clocks stop across a failover and the client keeps its connection open, the attempt can pass a refusal by the former leader: no reading relates the two clocks.
-`TestKnownBugF25…` in the simulator shows it. A wait in a socket under 20 ms is known only to two kernel ticks.
+## Third fix: the arrival on a former leader's clock
+
+If a gateway's clocks stopped across a failover, it dated a held write shortly before its first reply from the new leader, and so after the former leader's refusal. No duration that it has measured can be trusted then, but an order can.
+
+A write that arrived before its gateway heard the present leader now also states its arrival as an epoch and a time on that epoch's leader's clock. Members keep each refusal in the same terms, and the leader refuses the write if either comparison says so.
+A member that has restarted bounds what it has forgotten by its third heartbeat from a leader that a majority answers.
+
+| Option | Why not |
+|---|---|
+| Fail every write that is held across a failover | Each failover would fail first attempts |
+| Apply every listed refusal, whatever its time | A prompt retry would fail in a failover, and a refusal is listed for only 10 s |
+| Detect the stop by the cluster time | It rests on wall clocks, which bound nothing |
+| Relate the two leaders' clocks on the successor | Its clock may have stopped too |
+
+**Cost.** A few bytes in each reply batch, promise and write with an ID; not measured. If most members restart together, a write with an ID that waits in a router gets `UNKNOWN` if it arrived before the router heard the new leader. That used to end at the members' start.
+
+**Tests.** `TestHeldAttemptHasNoEffectAfterAStopOfItsClocksAcrossAFailover` in the simulator. 2,000 seeds from 36,200,000 on passed.
+
+## Still open
+
+A gateway that has heard no leader yet has no reading from before a stop of its clocks. So an attempt can pass a refusal if the clocks stop between a node's start, or a user's first login at a router, and the leader's first reply; `TestKnownBugF25…` in the simulator shows it.
+That gateway sees the same as one that gets a retry after the refusal. Only failing both would exclude it, and so every retry through a router that is new to the user.
+A wait in a socket under 20 ms is known only to two kernel ticks.
 A former leader's refusals do not apply to a wait in a [relay of release 0.3.0](bug-f200-pipeline-in-a-relay.md). Its bound is the takeover, which would fail first attempts after the restarts of every upgrade. `TestKnownBugF25…` in `tests/cli` shows it.
 The fix of [F219](bug-f219-throttled-router.md) closed two other cases: an HTTP pipeline, and a router's first login across a failover.
 An attempt that reaches the machine after the refusal is [F93](bug-f93-late-attempt.md).

@@ -163,6 +163,9 @@ type Request struct {
 	// reached its gateway's machine. It needs ClusterVersion4.
 	HasArrivalTime bool
 	ArrivalTime    time.Duration
+	// FormerArrival is the same on the clock of an earlier leader, if the write arrived before its gateway had heard the
+	// present one. Otherwise it is zero.
+	FormerArrival LeaderTime
 	// FirstEpoch, chosen by the gateway, is the epoch of the first attempt of a KindWrite. It is 0 for a client's
 	// own ID, whose earlier attempts no node can know.
 	FirstEpoch uint64

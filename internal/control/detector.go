@@ -47,6 +47,7 @@ func (d *failureDetector) makePromise(heartbeat *message) bool {
 	}
 	d.promisedEpoch = heartbeat.epoch
 	d.heardAt = d.now
+	d.refusals.observeHeartbeat(heartbeat)
 	d.promisedUntil = max(d.promisedUntil, d.now+d.limitLease(heartbeat))
 	if heartbeat.flag {
 		d.suspectAt = d.promisedUntil

@@ -23,7 +23,8 @@ type logAges struct {
 // describeContact returns what a reply batch tells its gateway about the log.
 func (l *leader) describeContact(now host.Time) forward.Contact {
 	if !l.isServing {
-		return forward.Contact{WriteOutage: l.outage.cause} // The store may be far behind the log.
+		// The store may be far behind the log.
+		return forward.Contact{WriteOutage: l.outage.cause, ElectedAt: l.electedAt}
 	}
 	horizon, ages := l.engine.config.Store.GetRequestHorizon(), &l.logAges
 	if ages.markedAt != 0 {
@@ -35,6 +36,7 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 		SafeIndex:   l.grants.GetReleasedIndex(),
 		StaleIndex:  max(horizon.StaleIndex, ages.marks.GetStaleIndex()),
 		WriteOutage: l.outage.cause,
+		ElectedAt:   l.electedAt,
 
 		HasInteractiveClients: now < l.interactiveUntil,
 		HasParallelReads:      l.engine.config.Options.ParallelReads && !l.engine.config.Options.TrustClocks,

@@ -113,7 +113,7 @@ func (g *Gateway) checkHeldAttempt(call *Call, now host.Time) *api.Error {
 		call.renewableUntil = now + renewalTimeout
 	}
 	call.isRenewed = call.isRenewed && call.mayRenew(now)
-	// An arrival time covers that, unless the local clock has stopped since the gateway heard that leader.
+	// An arrival time covers that, but a gateway has none before cluster version 4.
 	epoch := g.view.State.Epoch
 	isFirstLeader := g.leaderClock.hasReading(epoch) && !g.leaderClock.hasPredecessor
 	if call.arrivalSample.epoch != epoch && !isFirstLeader && call.hasPeerClosed() {
@@ -136,6 +136,7 @@ func (g *Gateway) stampArrivalTime(call *Call) {
 		return
 	}
 	request.ArrivalTime = g.leaderClock.convertTime(call.ArrivedAt)
+	request.FormerArrival = g.leaderClock.convertToFormerTime(call.ArrivedAt)
 	if call.UnreadSince != 0 {
 		// It is the time of a takeover, which the restarts of an upgrade have followed. So it counts only within this epoch.
 		request.ArrivalTime = min(request.ArrivalTime, max(g.leaderClock.convertTime(call.UnreadSince), 1))

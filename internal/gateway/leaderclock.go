@@ -6,6 +6,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -13,11 +14,18 @@ import (
 // the clocks to drift apart.
 const offsetWindowCount = 8
 
+// maxFormerClockCount bounds the leaders that a write can wait for and still be dated on the clock of the first.
+const maxFormerClockCount = 4
+
 // leaderClock converts local times to lower bounds on forward.Contact.Time, in one epoch.
 type leaderClock struct {
 	epoch uint64
 	// hasPredecessor says that the gateway had heard an earlier leader.
 	hasPredecessor bool
+	// former holds the clocks of the last such leaders, the latest first.
+	former []leaderClock
+	// electedAt is forward.Contact.ElectedAt.
+	electedAt time.Duration
 	// maxFirstOffset bounds the true offset at the first reading.
 	maxFirstOffset time.Duration
 	// maxOffset is at or above the offset of every window.
@@ -35,7 +43,12 @@ type offsetWindow struct {
 // addReading takes a Contact.Time that the leader has read between sentAt and now.
 func (c *leaderClock) addReading(epoch uint64, leaderTime time.Duration, sentAt, now host.Time) {
 	if epoch != c.epoch {
-		*c = leaderClock{epoch: epoch, hasPredecessor: c.epoch != 0, maxFirstOffset: leaderTime - sentAt}
+		next := leaderClock{epoch: epoch, hasPredecessor: c.epoch != 0, maxFirstOffset: leaderTime - sentAt}
+		if next.hasPredecessor {
+			next.former = append([]leaderClock{*c}, c.former[:min(len(c.former), maxFormerClockCount-1)]...)
+			next.former[0].former = nil
+		}
+		*c = next
 	}
 	window := offsetWindow{now, leaderTime - now}
 	if c.windows.Len() > 0 && now-c.windows.Back().startedAt < knownSampleInterval {
@@ -79,9 +92,27 @@ func (c *leaderClock) convertTime(localTime host.Time) time.Duration {
 	if count <= lookbackSampleCount {
 		offset = min(offset, c.maxFirstOffset) // The first window may span a stop.
 	}
-	if count == 0 && c.hasPredecessor {
-		// No reading shows whether the clock has stopped since localTime, which may so precede the election.
+	if c.mayPrecedeElection(localTime) {
 		return min(localTime+offset, 0)
 	}
 	return localTime + offset
+}
+
+// mayPrecedeElection reports whether no reading shows if the local clock has stopped since localTime, and with it whether
+// an earlier leader was still serving.
+func (c *leaderClock) mayPrecedeElection(localTime host.Time) bool {
+	return c.hasPredecessor && localTime <= c.windows.Front().startedAt
+}
+
+// convertToFormerTime returns api.Request.FormerArrival. It needs a reading.
+func (c *leaderClock) convertToFormerTime(localTime host.Time) api.LeaderTime {
+	if !c.mayPrecedeElection(localTime) {
+		return api.LeaderTime{}
+	}
+	for i := range c.former {
+		if former := &c.former[i]; !former.mayPrecedeElection(localTime) {
+			return api.LeaderTime{Epoch: former.epoch, Time: former.electedAt + former.convertTime(localTime)}
+		}
+	}
+	return api.LeaderTime{Epoch: 1} // It precedes every refusal.
 }

@@ -167,6 +167,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s.receivedAt = now
 	if batch.Contact.Time != 0 {
 		g.leaderClock.addReading(g.view.State.Epoch, batch.Contact.Time, s.silentSince, now)
+		g.leaderClock.electedAt = batch.Contact.ElectedAt
 	}
 	s.silentSince = 0
 	g.updateContact(batch)

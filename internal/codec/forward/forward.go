@@ -96,7 +96,7 @@ type ReplyBatch struct {
 }
 
 // Contact describes the leader's log at the time of a reply. While the leader is not serving, it has
-// only WriteOutage and Time.
+// only WriteOutage, Time and ElectedAt.
 type Contact struct {
 	// Position is the end of the log.
 	Position api.Position
@@ -109,6 +109,8 @@ type Contact struct {
 	UnloggedCount uint64
 	// Time is positive if the gateway has asked for it. It is the leader's clock, counted from its election.
 	Time time.Duration
+	// ElectedAt is sent with Time. Their sum is the Time of an api.LeaderTime.
+	ElectedAt time.Duration
 	// WriteOutage, unless empty, says why writes cannot commit.
 	WriteOutage string
 	// HasInteractiveClients says that a recent batch of any gateway had HasServedInteractive.

@@ -103,7 +103,7 @@ func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 		buffer = wire.AppendUint(buffer, batch.UnconfirmedTag)
 	}
 	if contact.Time != 0 {
-		buffer = wire.AppendInt(buffer, int64(contact.Time))
+		buffer = wire.AppendInt(wire.AppendInt(buffer, int64(contact.Time)), int64(contact.ElectedAt))
 	}
 	return buffer
 }
@@ -116,7 +116,7 @@ func readFlags(reader *wire.Reader, batch *ReplyBatch) {
 		batch.UnconfirmedTag = reader.Uint()
 	}
 	if flags&flagTime != 0 {
-		batch.Contact.Time = time.Duration(reader.Int())
+		batch.Contact.Time, batch.Contact.ElectedAt = time.Duration(reader.Int()), time.Duration(reader.Int())
 	}
 }
 

@@ -19,7 +19,8 @@ import (
 //	request   = kind tag session id[16] user scope credential [author] [identity] ( write | read )      by kind
 //	author    = name credential right table                                 if kind has authorFlag
 //	identity  = fingerprint:u64 since contact
-//	write     = first_epoch origin [arrival_time] operation_count operation...   if kind has arrivalFlag
+//	write     = first_epoch origin [arrival] operation_count operation...   if kind has arrivalFlag
+//	arrival   = arrival_time former_epoch [former_time]                     unless former_epoch is 0
 //	read      = consistency reverse table key end limit max_staleness reply_byte_limit position [snapshot]
 //	snapshot  = position unix_millis ttl
 //	operation = kind condition table key [version] [value ttl | delta min max]
@@ -210,7 +211,7 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	if request.Kind == api.KindWrite {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, request.FirstEpoch), uint64(request.Origin))
 		if request.HasArrivalTime {
-			buffer = wire.AppendInt(buffer, int64(request.ArrivalTime))
+			buffer = appendArrival(buffer, request)
 		}
 		buffer = wire.AppendUint(buffer, uint64(len(request.Operations)))
 		for i := range request.Operations {
@@ -223,6 +224,21 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(buffer, int64(request.Limit)), int64(request.MaxStaleness))
 	buffer = wire.AppendPosition(wire.AppendUint(buffer, uint64(request.ReplyByteLimit)), request.Position)
 	return appendSnapshot(buffer, request)
+}
+
+func appendArrival(buffer []byte, request *api.Request) []byte {
+	buffer = wire.AppendUint(wire.AppendInt(buffer, int64(request.ArrivalTime)), request.FormerArrival.Epoch)
+	if request.FormerArrival.Epoch == 0 {
+		return buffer
+	}
+	return wire.AppendInt(buffer, int64(request.FormerArrival.Time))
+}
+
+func readArrival(reader *wire.Reader, request *api.Request) {
+	request.ArrivalTime = time.Duration(reader.Int())
+	if request.FormerArrival = (api.LeaderTime{Epoch: reader.Uint()}); request.FormerArrival.Epoch != 0 {
+		request.FormerArrival.Time = time.Duration(reader.Int())
+	}
 }
 
 // readRequest takes the request's operations from the front of unused, and returns the remainder. It keeps
@@ -267,7 +283,7 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 	request.FirstEpoch = reader.Uint()
 	request.Origin = uint32(reader.Uint())
 	if request.HasArrivalTime {
-		request.ArrivalTime = time.Duration(reader.Int())
+		readArrival(reader, request)
 	}
 	count := reader.Uint()
 	if count > uint64(len(unused)) {

@@ -6,6 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A client that gets no reply, or UNKNOWN, resends its write through another gateway, and may get REFUSED or ABORTED.
@@ -27,7 +28,8 @@ func (s *Sequencer) GetUnloggedCount() uint64 { return s.failed.count }
 func (s *Sequencer) checkHeldAttempt(r *prefetchedRequest) *api.Error {
 	arrivedAt := s.ElectedAt + r.ArrivalTime
 	attempt := &s.caller.Attempt
-	precedesEarlierRefusal := r.ArrivalTime <= 0 && s.EarlierRefusals.HasRefusalSince(attempt.RequestHash, arrivedAt)
+	precedesEarlierRefusal := r.ArrivalTime <= 0 &&
+		s.EarlierRefusals.HasRefusalSince(attempt.RequestHash, metadata.EventTime{Local: arrivedAt, Leader: r.FormerArrival})
 	if !r.HasArrivalTime || (!precedesEarlierRefusal && !s.failed.hasAttemptSince(r.User, attempt, arrivedAt)) {
 		return nil
 	}

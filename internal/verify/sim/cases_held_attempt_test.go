@@ -107,7 +107,9 @@ func TestHeldAttemptOfAnOpenConnectionHasNoEffectAfterARefusal(t *testing.T) {
 		"pause": attemptHolds["pause"], "queue": attemptHolds["queue"],
 		"stopped clocks": func(s *scenario) func() { return s.freezeNode("a2") },
 	}
-	for _, name := range []string{"pause", "queue", "stopped clocks", "pause/failover", "queue/failover"} {
+	for _, name := range []string{
+		"pause", "queue", "stopped clocks", "pause/failover", "queue/failover", "stopped clocks/failover",
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, threeByThree)
 			s.setMinimumRule("bookings", "MAJORITY CLUSTER")
@@ -127,6 +129,41 @@ func TestHeldAttemptOfAnOpenConnectionHasNoEffectAfterARefusal(t *testing.T) {
 			s.requireValue("bookings", "b", "")
 			s.runFor(time.Second)
 			s.requireSuccess(s.startCall("a2", booking))
+		})
+	}
+}
+
+// No duration that c3 has measured reaches back to the refusal.
+func TestHeldAttemptHasNoEffectAfterAStopOfItsClocksAcrossAFailover(t *testing.T) {
+	for _, name := range []string{"listed", "unlisted", "restart"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+			s.runFor(time.Second)
+			// A query that c3 received would be recorded after the stop, and so follow the attempt on any clock.
+			heal, resume := s.isolateNodes("c3"), s.freezeNode("c3")
+			booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
+			held, resend := s.startCall("c3", booking), booking
+			unrelated := s.startCall("c3", newIDWrite("", "y", "majority", newPut("bookings", "c", "1")))
+			resend.Scope = []byte("async")
+			require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", resend)))
+			if name == "unlisted" {
+				s.runFor(11 * time.Second)
+			}
+			s.killNodes("a1")
+			if name == "restart" {
+				s.killNodes("a2,a3,b1,b2,b3,c1,c2,w1")
+				s.startNodes("a1,a2,a3,b1,b2,b3,c1,c2,w1")
+			}
+			s.waitForLeader(2)
+			s.runFor(time.Second)
+			heal()
+			resume()
+			s.requireCondition(held.isCompleted)
+			require.Contains(t, held.String(), "while this one waited")
+			s.requireValue("bookings", "b", "")
+			s.requireCondition(unrelated.isCompleted)
+			require.Equal(t, name == "listed", unrelated.hasSucceeded())
 		})
 	}
 }

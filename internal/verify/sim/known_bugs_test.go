@@ -7,21 +7,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
 )
 
 // Each test here is an expected failure: it asserts the wrong behaviour of an open bug in journal/bug-fN-*.md.
 
+// The gateway of a2 has no reading of a leader's clock from before the stop of its own.
 // Correct: the attempt that a2 holds has no effect after the refusal of its resend.
-func TestKnownBugF25AttemptCommitsAfterARefusalAFailoverAndAStopOfItsClocks(t *testing.T) {
+func TestKnownBugF25AttemptInANewGatewayCommitsAfterARefusalAndAStopOfItsClocks(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
-	resume := s.freezeNode("a2")
+	s.killNodes("a2")
+	heal := s.blockChannel("a2", host.ChannelRequest)
+	s.startNodes("a2")
+	s.runFor(time.Second)
 	booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
 	held := s.startCall("a2", booking)
+	resume := s.freezeNode("a2")
 	booking.Scope = []byte("async")
 	require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", booking)))
-	s.killNodes("a1")
-	s.waitForLeader(2)
+	s.runFor(5 * time.Second)
+	heal()
 	resume()
 	s.requireSuccess(held)
 	s.requireValue("bookings", "b", "confirmed")
