@@ -148,6 +148,8 @@ func (r *Router) importConnections(p *predecessor, listener *clientlistener.List
 				_ = files[0].Close()
 			} else if accepted := listener.Adopt(files[0], message.Address); accepted != nil {
 				imports.Go(func() { r.importConnection(p, accepted, &message) })
+			} else {
+				r.server.ReleaseArrivalMark(message.ArrivalMark)
 			}
 		}
 		if message.Refusal != "" {
@@ -179,6 +181,7 @@ func (r *Router) importConnection(p *predecessor, accepted *clientlistener.Conn,
 	identity, err := r.resumeLogin(accepted.Context, message.Login)
 	if err != nil || p.inputContext.Err() != nil || time.Now().After(p.deadline) {
 		_ = accepted.Close()
+		r.server.ReleaseArrivalMark(message.ArrivalMark)
 		return
 	}
 	r.server.ImportConnection(accepted, message.ConnectionState, identity)

@@ -2,6 +2,8 @@ package respserver
 
 import (
 	"net"
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,4 +73,28 @@ func TestPipelinedWriteCountsFromTheLastPollThatFoundItsSocketEmpty(t *testing.T
 func waitForUnreadBytes(t *testing.T, c *connection, expectedBytes int) {
 	require.Eventually(t, func() bool { return arrival.CountUnreadBytes(c.socket.descriptor) >= expectedBytes },
 		time.Minute, time.Millisecond)
+}
+
+func TestArrivalTableIsClosedWithItsLastConnection(t *testing.T) {
+	relay, successor := newServerModel(t), newServerModel(t)
+	var connections []*connection
+	for range 2 {
+		mark, err := relay.arrivalTables.allocateMark()
+		require.NoError(t, err)
+		descriptor, index := mark.GetLocation()
+		duplicate, err := syscall.Dup(descriptor)
+		require.NoError(t, err)
+		_, accepted := acceptLate(t, "", 0)
+		c, err := newConnection(successor.Server, accepted, nil)
+		require.NoError(t, err)
+		c.arrivalMark, err = successor.OpenArrivalMark(os.NewFile(uintptr(duplicate), "table"), index)
+		require.NoError(t, err)
+		connections = append(connections, c)
+	}
+	file := connections[0].arrivalMark.table.file
+	connections[0].closeSocket()
+	require.Zero(t, connections[1].arrivalMark.getValue().Load())
+	connections[1].closeSocket()
+	require.Empty(t, successor.arrivalTables.imported)
+	require.ErrorIs(t, file.Close(), os.ErrClosed)
 }

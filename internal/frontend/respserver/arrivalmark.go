@@ -3,6 +3,7 @@ package respserver
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,11 +19,14 @@ import (
 // arrivalMarkCount is the kernel's default limit of open files. Unused marks take no memory.
 const arrivalMarkCount = 1 << 20
 
-// arrivalTable is the shared memory of one relay. It stays mapped until the process ends.
+// arrivalTable is the shared memory of one relay. Its successors unmap it when they release their last mark.
 type arrivalTable struct {
-	file *os.File
-	// marks holds results of readSystemClock.
+	file   *os.File
+	memory []byte
+	// marks is memory, and holds results of readSystemClock.
 	marks []atomic.Int64
+	// openCount counts the marks of OpenArrivalMark that have not been released. It requires arrivalTables.mutex.
+	openCount int
 }
 
 // ArrivalMark is the entry of one relayed connection. The zero value stands for a relay that has none.
@@ -64,7 +68,8 @@ func (t *arrivalTables) allocateMark() (_ ArrivalMark, err error) {
 	return ArrivalMark{t.own, t.usedMarkCount - 1}, nil
 }
 
-// OpenArrivalMark takes ownership of file. Its arguments come from ArrivalMark.GetLocation.
+// OpenArrivalMark takes ownership of file. Its arguments come from ArrivalMark.GetLocation. Pass the result to
+// ImportConnection or ReleaseArrivalMark.
 func (s *Server) OpenArrivalMark(file *os.File, index int) (ArrivalMark, error) {
 	table, err := s.arrivalTables.importTable(file)
 	if err != nil || table.file != file {
@@ -74,9 +79,24 @@ func (s *Server) OpenArrivalMark(file *os.File, index int) (ArrivalMark, error) 
 		return ArrivalMark{}, err
 	}
 	if index < 0 || index >= len(table.marks) {
+		defer s.ReleaseArrivalMark(ArrivalMark{table: table})
 		return ArrivalMark{}, fmt.Errorf("the arrival mark has index %d, expected 0 to %d", index, len(table.marks)-1)
 	}
 	return ArrivalMark{table, index}, nil
+}
+
+// ReleaseArrivalMark takes a result of OpenArrivalMark once, or the zero value.
+func (s *Server) ReleaseArrivalMark(mark ArrivalMark) {
+	if mark.table == nil {
+		return
+	}
+	t := &s.arrivalTables
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if mark.table.openCount--; mark.table.openCount == 0 {
+		t.imported = slices.DeleteFunc(t.imported, func(table *arrivalTable) bool { return table == mark.table })
+		mark.table.close()
+	}
 }
 
 // importTable maps each table once, so that a connection needs no second descriptor.
@@ -89,11 +109,13 @@ func (t *arrivalTables) importTable(file *os.File) (*arrivalTable, error) {
 	defer t.mutex.Unlock()
 	for _, table := range t.imported {
 		if tableInfo, err := table.file.Stat(); err == nil && os.SameFile(info, tableInfo) {
+			table.openCount++
 			return table, nil
 		}
 	}
 	table, err := mapArrivalTable(file, int(info.Size()))
 	if err == nil {
+		table.openCount = 1
 		t.imported = append(t.imported, table)
 	}
 	return table, err

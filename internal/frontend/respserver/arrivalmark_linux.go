@@ -40,5 +40,9 @@ func mapArrivalTable(file *os.File, byteCount int) (*arrivalTable, error) {
 		return nil, os.NewSyscallError("mmap", err)
 	}
 	first := (*atomic.Int64)(unsafe.Pointer(unsafe.SliceData(memory)))
-	return &arrivalTable{file, unsafe.Slice(first, byteCount/arrivalMarkBytes)}, nil
+	return &arrivalTable{file: file, memory: memory, marks: unsafe.Slice(first, byteCount/arrivalMarkBytes)}, nil
+}
+
+func (t *arrivalTable) close() {
+	_, _ = unix.Munmap(t.memory), t.file.Close() // Neither fails for an open table.
 }

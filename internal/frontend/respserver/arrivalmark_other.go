@@ -14,3 +14,5 @@ func readSystemClock() int64 { return 0 }
 func createArrivalTable() (*arrivalTable, error) { return nil, errors.ErrUnsupported }
 
 func mapArrivalTable(*os.File, int) (*arrivalTable, error) { return nil, errors.ErrUnsupported }
+
+func (*arrivalTable) close() {}

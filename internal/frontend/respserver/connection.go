@@ -175,7 +175,11 @@ func (c *connection) getHookContext() context.Context {
 	return c.hookContext
 }
 
-func (c *connection) closeSocket() { _, _ = c.socket.Close(), c.accepted.Close() }
+// closeSocket runs once for a connection with an arrivalMark, after its last read.
+func (c *connection) closeSocket() {
+	_, _ = c.socket.Close(), c.accepted.Close()
+	c.server.ReleaseArrivalMark(c.arrivalMark)
+}
 
 // finish closes a connection whose reader stopped with err.
 func (c *connection) finish(err error) {

@@ -254,7 +254,7 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 		c.isIdentified = true
 	}
 	if err != nil || !s.registry.addConnection(c) {
-		_ = accepted.Close()
+		c.closeSocket()
 		return
 	}
 	c.start(accepted.Context)
