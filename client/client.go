@@ -63,10 +63,11 @@ type Options struct {
 
 // Client sends commands to a cluster. The errors of its commands are of type [*Error].
 type Client struct {
-	options    Options
-	pool       *pool
-	recent     positionCache
-	unanswered unansweredIDs
+	pendingKeys pendingKeys
+	options     Options
+	pool        *pool
+	recent      positionCache
+	unanswered  unansweredIDs
 	// fallbackAddress is the last node that has served a cursor which the current one lacked, or nil.
 	fallbackAddress atomic.Pointer[string]
 }

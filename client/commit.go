@@ -17,6 +17,7 @@ const maxSinceRefusals = 3
 type transaction struct {
 	client     *Client
 	scope      string
+	class      string
 	operations []Operation
 	startTime  time.Time
 	// hasCallerID says that the caller chose the request ID, so other calls may have sent it.
@@ -34,6 +35,8 @@ func (c *Client) Commit(ctx context.Context, options WriteOptions, operations ..
 	t := transaction{
 		client: c, scope: options.Scope, operations: operations, startTime: time.Now(), hasCallerID: options.RequestID != "",
 	}
+	t.class = c.pendingKeys.addWrite(t.scope, operations)
+	defer c.pendingKeys.removeWrite(t.class, operations)
 	if options.RequestID == "" && options.Since == (Position{}) {
 		return t.sendAsNewRequest(ctx)
 	}
@@ -109,7 +112,7 @@ func (t *transaction) resolveOutcome(ctx context.Context, unknown *Error) (Recei
 
 func (t *transaction) newCommand(requestID string, since Position) *command {
 	command := &command{
-		class: writeClass + t.scope, hasEffect: true, requestID: requestID, since: since, startTime: t.startTime,
+		class: t.class, hasEffect: true, requestID: requestID, since: since, startTime: t.startTime,
 		hasCallerID: t.hasCallerID,
 	}
 	command.appendText("TXN", "ID", requestID)

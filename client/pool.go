@@ -24,6 +24,8 @@ const (
 	probeClass  = "probe"
 	// snapshotClass keeps reads from waiting for a log entry.
 	snapshotClass = "snapshot"
+	// waitingPrefix precedes the class of a call that may wait for a write of another class; see pendingKeys.
+	waitingPrefix = "waiting "
 	// exclusiveClass selects a connection that no other call uses meanwhile.
 	exclusiveClass = ""
 	// writeClass and awaitClass each have a connection for maxScopeCount scopes. The further ones share that of
@@ -137,7 +139,7 @@ func (p *pool) findClass(class string) (string, *connection) {
 	if exists {
 		return class, current
 	}
-	for _, prefix := range []string{writeClass, awaitClass} {
+	for _, prefix := range []string{writeClass, awaitClass, waitingPrefix + writeClass} {
 		if strings.HasPrefix(class, prefix) && p.countClassesLocked(prefix) >= maxScopeCount {
 			return overflowPrefix + prefix, p.classes[overflowPrefix+prefix]
 		}

@@ -72,7 +72,11 @@ func newReadCommand(options ReadOptions, arguments ...string) *command {
 
 // Get reads a key. An absent key is not an error.
 func (c *Client) Get(ctx context.Context, table, key string, options ReadOptions) (Item, error) {
-	return runAndDecode(ctx, c, newReadCommand(options, "GET", table, key), func(d *decoder, reply resp.Value) Item {
+	command := newReadCommand(options, "GET", table, key)
+	if options == (ReadOptions{}) {
+		command.class = c.pendingKeys.selectReadClass(tableKey{table, key})
+	}
+	return runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) Item {
 		value := reply.GetField("value")
 		return Item{
 			Row:   Row{key, value.Bytes, d.decodePosition(reply.GetField("version")), decodeTTL(reply.GetField("ttl_ms"))},
