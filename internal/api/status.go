@@ -24,6 +24,8 @@ type LeaderStatus struct {
 	Awaited map[uint64]NodeSet `json:"awaited"`
 	// AwaitedHolders holds those of Awaited whose present incarnation may hold writes, even if no grant names it.
 	AwaitedHolders NodeSet `json:"awaited_holders,omitempty"`
+	// CopyTargets holds those of each Awaited that are running, and must store the fence's orphan log.
+	CopyTargets map[uint64]NodeSet `json:"copy_targets,omitempty"`
 }
 
 // ReplicaStatus is one data node's progress, the leader's included.

@@ -76,7 +76,7 @@ func (e *Engine) receiveMerge(from api.NodeID, payload []byte) error {
 	case message.Kind == merge.KindFetch:
 		e.reporter.HandleFetch(message.Start)
 	case message.Kind == merge.KindCopy:
-		e.log.AppendOrphans(e.view.State.FindFence(message.Start.Epoch), message.Frames)
+		e.log.AppendOrphans(e.view.State.FindFence(message.Start.Epoch), message.Start.Index, message.Frames)
 	case message.Kind == merge.KindCopyProbe:
 		e.reporter.HandleCopyProbe(message.Start)
 	case e.leader == nil:

@@ -38,9 +38,10 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 	}
 	now, state := e.host.Now(), e.view.State
 	status.Events = slices.Clone(l.reports.events)
-	status.Awaited = map[uint64]api.NodeSet{}
+	status.Awaited, status.CopyTargets = map[uint64]api.NodeSet{}, map[uint64]api.NodeSet{}
 	for i := range state.Fences {
 		status.Awaited[state.Fences[i].Epoch] = l.merger.GetAwaited(&state.Fences[i])
+		status.CopyTargets[state.Fences[i].Epoch] = l.merger.ListCopyTargets(&state.Fences[i])
 		status.AwaitedHolders |= l.merger.ListAwaitedHolders(&state.Fences[i])
 	}
 	for _, tracked := range l.sequencer.Scopes.List() {

@@ -61,8 +61,9 @@ type Log interface {
 	// index, until their size reaches maxBytes.
 	ReadOrphans(epoch, index uint64, maxBytes int) ([]logentry.Frame, error)
 	// AppendOrphans adds frames, which have one epoch, to that epoch's orphan log, as far as they continue both it and
-	// afterIndex. It returns the new end, or zero if it has added none.
-	AppendOrphans(afterIndex uint64, frames []logentry.Frame) (api.Position, error)
+	// afterIndex. Until they reach finalIndex it may only stage them: they are then neither readable nor durable, and
+	// later frames continue them. It returns the new durable end, or zero if that has not changed.
+	AppendOrphans(afterIndex, finalIndex uint64, frames []logentry.Frame) (api.Position, error)
 	// DeleteOrphans removes epoch's orphan log.
 	DeleteOrphans(epoch uint64) error
 	// SetOrphansAside removes epoch's orphan log from the Log, and keeps its file for an operator.

@@ -45,6 +45,15 @@ func (m *Merger) listPendingTargets(j *job) api.NodeSet {
 	return j.copyTargets & m.listReporters(j.fence) &^ holders
 }
 
+// ListCopyTargets returns the running nodes that fence awaits until they have stored its orphan log.
+func (m *Merger) ListCopyTargets(fence *metadata.Fence) api.NodeSet {
+	j := m.resolutions[fence.Epoch].job
+	if j == nil || j.copyTargets == 0 {
+		return 0
+	}
+	return m.listPendingTargets(j) & m.AnsweringNodes.With(m.state.Leader)
+}
+
 // advanceCopy replaces the rest of a job that has copyTargets.
 func (m *Merger) advanceCopy(now host.Time, fence *metadata.Fence, r *resolution) {
 	j := r.job
@@ -78,7 +87,8 @@ func (m *Merger) relayFrames(j *job, frames []logentry.Frame) {
 		return
 	}
 	j.copyCount++
-	message := Message{Kind: KindCopy, Epoch: m.state.Epoch, Start: api.Position{Epoch: j.fence.Epoch}, Frames: frames}
+	end := api.Position{Epoch: j.fence.Epoch, Index: j.lastIndex}
+	message := Message{Kind: KindCopy, Epoch: m.state.Epoch, Start: end, Frames: frames}
 	for node := range (m.listPendingTargets(j) & j.copyReceivers).All() {
 		m.host.Send(node, host.ChannelMerge, message.encode()...)
 		j.copiesInFlight[node] = j.copyCount

@@ -17,7 +17,7 @@ const (
 	KindReport         Kind = iota + 1 // To the leader: every field but Start and Frames.
 	KindFetch                          // To a holder: Start.
 	KindFrames                         // To the leader: Incarnation, Start and Frames.
-	KindCopy                           // To a node that must add Frames to its orphan log of Start.Epoch.
+	KindCopy                           // To a node that must add Frames to its orphan log, which will end at Start.
 	KindCopyProbe                      // To that node: Start, whose Index numbers the last KindCopy.
 	KindCopyProbeReply                 // To the leader, once no earlier KindCopy is pending: the probe's Start.
 )

@@ -119,7 +119,8 @@ func (l *Log) truncate(end api.Position, orphanEpochs []uint64) {
 
 // AppendOrphans adds frames to the orphan log of fence, which may be nil. An orphan log stands for the history below it
 // too, so a log that has not passed the fork ignores them, as does a full disk. The leader sends them again.
-func (l *Log) AppendOrphans(fence *metadata.Fence, frames []logentry.Frame) {
+// finalIndex is the end of the copy.
+func (l *Log) AppendOrphans(fence *metadata.Fence, finalIndex uint64, frames []logentry.Frame) {
 	isOfOtherEpoch := func(frame logentry.Frame) bool { return frame.Epoch != fence.Epoch }
 	if fence == nil || l.rebuilding || l.Durable.Index <= fence.AfterIndex || slices.ContainsFunc(frames, isOfOtherEpoch) {
 		return
@@ -127,7 +128,8 @@ func (l *Log) AppendOrphans(fence *metadata.Fence, frames []logentry.Frame) {
 	forkIndex := fence.AfterIndex
 	var end api.Position
 	host.RunChecked(l.host, host.QueueLog, "append to an orphan log", func() (err error) {
-		if end, err = l.disk.AppendOrphans(forkIndex, frames); errors.Is(err, storage.ErrDiskFull) {
+		if end, err = l.disk.AppendOrphans(forkIndex, finalIndex, frames); errors.Is(err, storage.ErrDiskFull) {
+			l.host.Logger().Warn("a fence waits until this node has space for an orphan log", "error", err)
 			return nil
 		}
 		return err

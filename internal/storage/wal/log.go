@@ -69,6 +69,8 @@ type Log struct {
 	// The writer owns the remaining fields.
 	encoder            recordEncoder
 	lastOrphanSequence uint64
+	// stagedOrphans holds the uncommitted successor of an epoch's orphan log.
+	stagedOrphans map[uint64]*fileWriter
 	// tailFile is nil if the bytes after the tail's end are unknown. The next write starts a segment.
 	tailFile vfs.File
 	// failure is the I/O error after which every change fails.
@@ -96,7 +98,9 @@ func newLog(path string, options Options) *Log {
 		options.GetUsableBytes = func() int64 { return math.MaxInt64 }
 	}
 	files := &directory{fs: options.FS, path: path, direct: !options.Buffered, onCorrection: options.OnCorrection}
-	return &Log{directory: files, options: options, orphans: map[uint64]*segment{}}
+	return &Log{
+		directory: files, options: options, orphans: map[uint64]*segment{}, stagedOrphans: map[uint64]*fileWriter{},
+	}
 }
 
 // Close releases the log's files. No other call may be in progress.
@@ -110,6 +114,9 @@ func (l *Log) Close() error {
 		if err = l.appendToTail(nil); diskio.IsOutOfSpace(err) {
 			err = nil
 		}
+	}
+	for epoch := range l.stagedOrphans {
+		err = errors.Join(err, l.discardStagedOrphans(epoch))
 	}
 	l.closeTailFile()
 	l.allocator.close()

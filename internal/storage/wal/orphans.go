@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -24,29 +25,61 @@ func (l *Log) newOrphanFinder(epoch uint64) segmentFinder {
 	}
 }
 
-// AppendOrphans implements storage.Log.
-func (l *Log) AppendOrphans(afterIndex uint64, frames []logentry.Frame) (api.Position, error) {
+// AppendOrphans implements storage.Log. An orphan log is immutable, so the frames collect in its successor. That is
+// committed at finalIndex, or at twice the size of the file that it replaces, which keeps the bytes written linear.
+func (l *Log) AppendOrphans(afterIndex, finalIndex uint64, frames []logentry.Frame) (api.Position, error) {
 	if l.failure != nil || len(frames) == 0 {
 		return api.Position{}, l.failure
 	}
+	end, err := l.stageOrphans(afterIndex, finalIndex, frames)
+	return end, l.recordFailure("append to orphans of", err)
+}
+
+func (l *Log) stageOrphans(afterIndex, finalIndex uint64, frames []logentry.Frame) (end api.Position, err error) {
 	epoch := frames[0].Epoch
+	var committedBytes int64
 	if orphan := l.orphans[epoch]; orphan != nil {
-		afterIndex = max(afterIndex, orphan.last.Index)
+		afterIndex, committedBytes = max(afterIndex, orphan.last.Index), orphan.end
 	}
-	if frames = storage.SelectContinuation(frames, afterIndex); len(frames) == 0 {
-		return api.Position{}, nil
+	writer := l.stagedOrphans[epoch]
+	if writer != nil {
+		afterIndex = max(afterIndex, writer.target.last.Index)
 	}
-	orphan, err := l.writeOrphans(epoch, func(w *fileWriter) {
-		w.copyFrames(l.newOrphanFinder(epoch), 0, math.MaxUint64)
-		w.writeFrames(frames)
-	})
-	if err == nil {
-		err = l.installOrphans(orphan)
+	frames = storage.SelectContinuation(frames, afterIndex)
+	if writer == nil {
+		if len(frames) == 0 {
+			return end, nil
+		}
+		if writer, err = l.createOrphanFile(epoch); err != nil {
+			return end, err
+		}
+		writer.copyFrames(l.newOrphanFinder(epoch), 0, math.MaxUint64)
+	}
+	if len(frames) > 0 {
+		writer.writeFrames(frames)
+	}
+	if writer.err == nil && writer.target.last.Index < finalIndex && writer.target.end < 2*committedBytes {
+		l.stagedOrphans[epoch] = writer
+		return end, nil
+	}
+	delete(l.stagedOrphans, epoch)
+	if err = writer.commitFile(); err == nil {
+		err = l.installOrphans(writer.target)
 	}
 	if err != nil {
-		return api.Position{}, l.recordFailure("append to orphans of", err)
+		return end, err
 	}
-	return orphan.last, nil
+	return writer.target.last, nil
+}
+
+// discardStagedOrphans precedes every other change of epoch's orphan log.
+func (l *Log) discardStagedOrphans(epoch uint64) error {
+	writer := l.stagedOrphans[epoch]
+	if writer == nil {
+		return nil
+	}
+	delete(l.stagedOrphans, epoch)
+	return writer.discardFile()
 }
 
 // DeleteOrphans implements storage.Log.
@@ -68,7 +101,7 @@ func (l *Log) releaseOrphans(epoch uint64, release func(path string) error) erro
 	delete(l.orphans, epoch)
 	l.generation++
 	l.mutex.Unlock()
-	return l.recordFailure("release orphans of", release(orphan.path))
+	return l.recordFailure("release orphans of", errors.Join(release(orphan.path), l.discardStagedOrphans(epoch)))
 }
 
 // saveOrphans adds the log's frames from index on, whose epoch is in epochs, to their orphan logs.
@@ -106,12 +139,23 @@ func (l *Log) rewriteOrphans(epoch, firstIndex uint64) error {
 
 // writeOrphans creates an orphan log with the next sequence, from the frames of epoch that fill copies.
 func (l *Log) writeOrphans(epoch uint64, fill func(*fileWriter)) (*segment, error) {
+	writer, err := l.createOrphanFile(epoch)
+	if err != nil {
+		return nil, err
+	}
+	fill(writer)
+	return writer.target, writer.commitFile()
+}
+
+func (l *Log) createOrphanFile(epoch uint64) (*fileWriter, error) {
+	if err := l.discardStagedOrphans(epoch); err != nil {
+		return nil, err
+	}
 	l.lastOrphanSequence++
 	target := &segment{fileHeader: fileHeader{sequence: l.lastOrphanSequence, salt: rand.Uint64(), end: blockBytes}}
-	return target, l.writeFile(target, orphanExtension, func(w *fileWriter) {
-		w.epoch = epoch
-		fill(w)
-	})
+	writer, err := l.createFile(target, orphanExtension)
+	writer.epoch = epoch
+	return writer, err
 }
 
 // installOrphans makes orphan the orphan log of its epoch, and removes the file that it supersedes.

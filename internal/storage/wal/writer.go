@@ -16,30 +16,47 @@ const copyBytes = 4 << 20
 type fileWriter struct {
 	log *Log
 	// epoch, if not 0, selects the frames that are copied.
-	epoch  uint64
-	file   vfs.File
-	target *segment
-	err    error
+	epoch         uint64
+	file          vfs.File
+	temporaryPath string
+	target        *segment
+	err           error
 }
 
 // writeFile atomically creates the file of target, with the records that fill writes.
 func (l *Log) writeFile(target *segment, extension string, fill func(*fileWriter)) error {
-	d := l.directory
-	target.path = d.getPath(target.sequence, extension)
-	temporaryPath := d.getPath(target.sequence, temporaryExtension)
-	file, err := d.openForWriting(temporaryPath)
+	writer, err := l.createFile(target, extension)
 	if err != nil {
 		return err
 	}
-	writer := &fileWriter{log: l, file: file, target: target}
 	fill(writer)
-	if writer.err == nil {
-		writer.err = writeThenSync(file, encodeFileHeader(target.fileHeader), 0)
+	return writer.commitFile()
+}
+
+// createFile starts the file of target under a temporary name, which recovery removes.
+func (l *Log) createFile(target *segment, extension string) (*fileWriter, error) {
+	target.path = l.directory.getPath(target.sequence, extension)
+	writer := &fileWriter{log: l, target: target, temporaryPath: l.directory.getPath(target.sequence, temporaryExtension)}
+	var err error
+	writer.file, err = l.directory.openForWriting(writer.temporaryPath)
+	return writer, err
+}
+
+// commitFile makes the file durable under target.path, or removes it after a failure.
+func (w *fileWriter) commitFile() error {
+	if w.err == nil {
+		w.err = writeThenSync(w.file, encodeFileHeader(w.target.fileHeader), 0)
 	}
-	if err := errors.Join(writer.err, file.Close()); err != nil {
-		return errors.Join(err, d.fs.Remove(temporaryPath))
+	if err := errors.Join(w.err, w.file.Close()); err != nil {
+		return errors.Join(err, w.log.directory.fs.Remove(w.temporaryPath))
 	}
-	return d.renameDurably(temporaryPath, target.path)
+	return w.log.directory.renameDurably(w.temporaryPath, w.target.path)
+}
+
+// discardFile replaces commitFile.
+func (w *fileWriter) discardFile() error {
+	_ = w.file.Close() // Its content is not needed.
+	return w.log.directory.fs.Remove(w.temporaryPath)
 }
 
 // copyFrames copies the selected frames that end in [index, endIndex).

@@ -156,9 +156,8 @@ func TestMergeCompletesOnASlowLink(t *testing.T) {
 }
 
 // a3 lacks the orphan log, whose last write is undecided and needs a3.
-func TestOrphanLogCrossesTheSlowLinkOfACopyTargetOnce(t *testing.T) {
-	const writeCount, valueBytes, bytesPerSecond = 8, 512 << 10, 1e6
-	s := newScenario(t, threeByThree)
+// leaveUndecidedOrphan fails over while group a is down. Only a1 and a2 hold writeCount orphans and an undecided one.
+func (s *scenario) leaveUndecidedOrphan(writeCount, valueBytes int) {
 	s.commitWrite("ALL (a)", newPut("events", "k", "1"))
 	s.commitWrite("MAJORITY (a)", newPut("events", "k", "1"))
 	s.confineLog("a1,a2")
@@ -175,6 +174,36 @@ func TestOrphanLogCrossesTheSlowLinkOfACopyTargetOnce(t *testing.T) {
 	s.killNodes("a1,a2")
 	s.network.removeAllFaults()
 	s.waitForLeader(2)
+}
+
+func TestFenceNamesACopyTargetWhoseDiskIsFull(t *testing.T) {
+	for name, resolve := range map[string]func(*scenario){
+		"space is freed": func(s *scenario) { s.findNode("a3").setDiskFull(false) },
+		"declared lost":  func(s *scenario) { s.declareHolderLost("a3") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.leaveUndecidedOrphan(8, 1000)
+			s.startNodes("a3")
+			s.runFor(2 * time.Second)
+			target := s.findNode("a3")
+			target.setDiskFull(true)
+			s.startNodes("a1,a2")
+			s.runFor(10 * time.Second)
+			s.requireFenceAwaits("a3")
+			require.Equal(t, newNodeSet(target), s.getLeaderStatus().CopyTargets[1])
+			require.True(t, s.getReplicaStatus("a3").DiskFull)
+			resolve(s)
+			s.requireLift()
+			s.requireValue("events", "k", "2")
+		})
+	}
+}
+
+func TestOrphanLogCrossesTheSlowLinkOfACopyTargetOnce(t *testing.T) {
+	const writeCount, valueBytes, bytesPerSecond = 8, 512 << 10, 1e6
+	s := newScenario(t, threeByThree)
+	s.leaveUndecidedOrphan(writeCount, valueBytes)
 	target := s.findNode("a3")
 	t.Cleanup(s.network.limitBandwidth(target, bytesPerSecond))
 	var receivedBytes, sentBytes int

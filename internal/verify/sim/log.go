@@ -19,6 +19,9 @@ type modelLog struct {
 	frames          []logentry.Frame
 	// orphans holds immutable slices, by epoch.
 	orphans map[uint64][]logentry.Frame
+	// staged is immutable. It continues an orphan log, and is lost with the process stagedBy.
+	staged   []logentry.Frame
+	stagedBy *process
 	// setAside is immutable. It holds the frames of the files that are kept for an operator.
 	setAside []logentry.Frame
 	// tornEpoch is storage.LogState.TornEpoch.
@@ -182,18 +185,28 @@ func (l *modelLog) ReadOrphans(epoch, index uint64, maxBytes int) ([]logentry.Fr
 	return readFrames(l.orphans[epoch], index, min(maxBytes, orphanReadBytes)), nil
 }
 
-func (l *modelLog) AppendOrphans(afterIndex uint64, frames []logentry.Frame) (end api.Position, err error) {
+func (l *modelLog) AppendOrphans(afterIndex, finalIndex uint64, frames []logentry.Frame) (end api.Position, err error) {
 	if l.node.isDiskFull {
 		return end, storage.ErrDiskFull
 	}
 	if len(frames) == 0 || l.drawCompletedCount(1) == 0 {
 		return end, nil
 	}
-	if orphans := l.orphans[frames[0].Epoch]; len(orphans) > 0 {
+	orphans := l.orphans[frames[0].Epoch]
+	if len(orphans) > 0 {
 		afterIndex = max(afterIndex, orphans[len(orphans)-1].LastIndex)
 	}
+	if l.stagedBy == l.node.process && len(l.staged) > 0 && l.staged[0].Epoch == frames[0].Epoch {
+		frames = slices.Concat(l.staged, frames)
+	}
+	frames = storage.SelectContinuation(frames, afterIndex)
+	if len(frames) > 0 && frames[len(frames)-1].LastIndex < finalIndex && len(frames) < len(orphans) {
+		l.staged, l.stagedBy = frames, l.node.process
+		return end, nil
+	}
+	l.staged = nil
 	oracle := &l.node.simulation.oracle
-	for _, frame := range storage.SelectContinuation(frames, afterIndex) {
+	for _, frame := range frames {
 		oracle.observeDurableFrame(l.node, oracle.frames[getFirstPosition(&frame)].previous, &frame)
 		l.addOrphan(frame)
 		end = frame.Last()
