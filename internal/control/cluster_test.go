@@ -82,6 +82,7 @@ type testNode struct {
 	cpuReadAt         host.Time
 	logIndex          uint64
 	slowNodes         api.NodeSet
+	fasterStores      api.NodeSet
 	// blocked holds the nodes that this one cannot send to.
 	blocked api.NodeSet
 	process *testProcess
@@ -290,7 +291,7 @@ func (p *testProcess) observeView(view metadata.View) {
 func (p *testProcess) runEngine(view metadata.View) {
 	p.ReportLog(metadata.LogReport{
 		SealEpoch: view.SealEpoch, DurableIndex: p.owner.logIndex, Truncation: p.logReport.Truncation,
-		SlowNodes: p.owner.slowNodes,
+		SlowNodes: p.owner.slowNodes, FasterStores: p.owner.fasterStores,
 	})
 	if view.BetterLeaders != 0 {
 		p.resignEpoch(view.State.Epoch, metadata.GetFirstNode(view.BetterLeaders))

@@ -121,6 +121,9 @@ func (p *placement) observeElection(previous *metadata.State) {
 // advance runs before each heartbeat. promises holds the send time of the last one that each member has answered.
 func (s *succession) advance(promises *[api.MaxMembers]host.Time) {
 	s.probe.advance(promises)
+	if s.probe.startedAt != 0 {
+		s.candidacy.recordProbe()
+	}
 	state := s.latest.State
 	live := state.GetCaughtUpReplicas() &^ s.logReport.LaggingNodes
 	unsettled := state.GetCaughtUpReplicas() & s.logReport.UnsettledNodes
@@ -161,11 +164,7 @@ func (s *succession) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSe
 		}
 	}
 	timely := ^s.logReport.SlowNodes
-	faster := probe.faster
-	if s.options.HandsOverWhenSlow {
-		faster |= s.logReport.FasterStores
-	}
-	forSpeed &= timely & faster
+	forSpeed &= timely & probe.faster
 	forGroup &= timely & probe.adequate & s.placement.selectPreferred()
 	switch {
 	case forFloors != 0 && s.now >= s.placement.floorHandovers.until:
@@ -191,7 +190,7 @@ func (s *succession) recordHandover(now host.Time) {
 	case reasonFloors:
 		s.placement.floorHandovers.recordEvent(now, floorBackoff)
 	case reasonSlow:
-		s.candidacy.backoffUntil = now + candidacyBackoff
+		s.candidacy.startBackoff(now)
 	default:
 	}
 }

@@ -10,15 +10,15 @@ import (
 )
 
 // Commits wait for the leader to run, for a round trip from it to a majority, and for its log's disk. The sum is a
-// node's delay. The leader measures its own with each heartbeat. If that is high, if it is starved of CPU, or if it is
-// outside the preferred group, it starts a placement probe: for probeDuration the other data nodes measure their delay
-// with pings, and report it in their promises. The decision names the nodes that are faster, and those that are not
-// much slower. placement.go decides whether one of them should lead.
+// node's delay. The leader measures its own with each heartbeat. If that is high, if it is starved of CPU, if only
+// its store throttles writes, or if it is outside the preferred group, it starts a placement probe: for probeDuration
+// the other data nodes measure their delay with pings, and report it in their promises. The decision names the nodes
+// that are faster, and those that are not much slower. placement.go decides whether one of them should lead.
 //
 // Leading is itself a load, so a successor may turn out as slow as its predecessor. Two rules keep leadership from
-// oscillating. A node that has handed over for being slow is no candidate for candidacyBackoff. And a successor that
-// is never fast starts no probe for successorBackoff, unless it becomes much slower still or is outside the
-// preferred group.
+// oscillating. A node that has handed over for being slow is no candidate for candidacyBackoff, which doubles with
+// each further such handover, and ends once no leader has probed for candidacyBackoff. And a successor that is never
+// fast starts no probe for successorBackoff, unless it becomes much slower still or is outside the preferred group.
 //
 // The measurements behind these values are in journal/leader-placement.md.
 const (
@@ -100,8 +100,24 @@ type candidacy struct {
 	detector *failureDetector
 
 	candidateMeasurement
-	// backoffUntil ends the candidacyBackoff that follows this node's handover for being slow.
-	backoffUntil host.Time
+	// backoffUntil ends the backoffDuration that follows this node's handover for being slow.
+	backoffUntil    host.Time
+	backoffDuration time.Duration
+	// probedAt is when any leader last had a probe in progress.
+	probedAt host.Time
+}
+
+func (c *candidacy) startBackoff(now host.Time) {
+	c.backoffDuration = max(2*c.backoffDuration, candidacyBackoff)
+	c.backoffUntil = now + c.backoffDuration
+}
+
+// recordProbe runs with each heartbeat of a probe, on the leader too.
+func (c *candidacy) recordProbe() {
+	if c.now-c.probedAt > candidacyBackoff {
+		c.backoffUntil, c.backoffDuration = 0, 0
+	}
+	c.probedAt = c.now
 }
 
 // candidateMeasurement starts anew when a probe begins or ends.
@@ -160,7 +176,7 @@ func (p *placementProbe) isProbeDue(delay time.Duration) bool {
 	if p.options.HandsOverWhenSlow && isMuchSlower(delay, p.lowestDelay) {
 		return true
 	}
-	isSlow := p.options.HandsOverWhenSlow && delay > slowDelay && isIntervalOver
+	isSlow := p.options.HandsOverWhenSlow && (delay > slowDelay || p.logReport.FasterStores != 0) && isIntervalOver
 	isStarved := p.cpu.isStarved && (isIntervalOver || p.cpu.waitPercent > p.lowestWaitPercent*3/2)
 	isStolen := p.cpu.hasLastingSteal() && isIntervalOver
 	preferred := p.placement.selectPreferred()
@@ -197,6 +213,9 @@ func (p *placementProbe) compareReports(delay time.Duration, promises *[api.MaxM
 	if 2*faster.Count() < reporters.Count() {
 		faster = 0
 	}
+	if p.options.HandsOverWhenSlow {
+		faster |= reporters & p.logReport.FasterStores
+	}
 	p.faster = faster
 	p.adequate = adequate
 }
@@ -205,6 +224,9 @@ func (p *placementProbe) compareReports(delay time.Duration, promises *[api.MaxM
 func (c *candidacy) followProbe(isProbed bool) probeReport {
 	if isProbed != c.isProbed {
 		c.candidateMeasurement = candidateMeasurement{isProbed: isProbed}
+	}
+	if isProbed {
+		c.recordProbe()
 	}
 	if !c.isCandidate() {
 		return probeReport{}

@@ -68,22 +68,46 @@ func TestSlowLeaderStaysIfHandoversAreOff(t *testing.T) {
 	require.EqualValues(t, 1, c.state.Epoch)
 }
 
+// runWithSlowLeader delays the messages of whichever node leads, as a load does that fills equal links.
+func (c *testCluster) runWithSlowLeader(duration time.Duration) {
+	for range duration / (10 * millisecond) {
+		for _, node := range c.nodes {
+			node.sendDelay = 0
+			if node.id == c.state.Leader {
+				node.sendDelay = 50 * millisecond
+			}
+		}
+		c.runFor(10 * millisecond)
+	}
+}
+
 func TestLoadThatSlowsEveryLeaderCausesNoOscillation(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
-	runLoaded := func(duration time.Duration) {
-		for range duration / (10 * millisecond) {
-			for _, node := range c.nodes {
-				node.sendDelay = 0
-				if node.id == c.state.Leader {
-					node.sendDelay = 50 * millisecond
-				}
-			}
-			c.runFor(10 * millisecond)
-		}
-	}
-	runLoaded(successorBackoff)
+	c.runWithSlowLeader(successorBackoff)
 	require.EqualValues(t, 2, c.state.Epoch)
-	runLoaded(candidacyBackoff - successorBackoff)
+	c.runWithSlowLeader(candidacyBackoff - successorBackoff)
+	require.EqualValues(t, 3, c.state.Epoch, "each node has led once")
+}
+
+func TestHandoversBecomeRarerWhileEveryLeaderIsSlow(t *testing.T) {
+	c := startCluster(t, threeNodes, 1)
+	c.runWithSlowLeader(7 * candidacyBackoff)
+	epoch := c.state.Epoch
+	require.LessOrEqual(t, epoch, uint64(1+3*3), "a node hands over at most after 0, 10 and 30 minutes")
+
+	leader := c.getNode(c.getLeaderName())
+	leader.sendDelay = 0
+	c.runFor(candidacyBackoff + time.Minute)
+	leader.sendDelay = 50 * millisecond
+	require.Less(t, c.waitForLease(epoch+1), 4*time.Second, "a period without a slow leader ends the backoffs")
+}
+
+func TestHandoverForStorePressureFollowsTheBackoff(t *testing.T) {
+	c := startCluster(t, threeNodes, 1)
+	for _, node := range c.nodes {
+		node.fasterStores = (^api.NodeSet(0)).Without(node.id)
+	}
+	c.runFor(candidacyBackoff)
 	require.EqualValues(t, 3, c.state.Epoch, "each node has led once")
 }
 
