@@ -203,13 +203,7 @@ func describeFences(state *metadata.State, leader *api.LeaderStatus) []api.Fence
 		if !isKnown {
 			_, awaited = fence.Resolve(metadata.Coverage{})
 		}
-		action := "No action is needed: the leader is merging the recovered writes."
-		if awaited != 0 {
-			action = fmt.Sprintf(
-				"Restart or reconnect %s: the writes are then merged and nothing is lost. For a node whose disk is "+
-					"permanently lost, run `quorate node declare-lost NODE`, which shows what may be lost.",
-				state.FormatNodes(awaited))
-		}
+		action := describeFenceAction(state, leader, awaited, leader.CopyTargets[fence.Epoch])
 		if replaced := awaited & fence.Replaced; replaced != 0 {
 			action += fmt.Sprintf(
 				" The present disk of %s does not provably hold the writes: it was empty, damaged or an old image. "+
@@ -227,6 +221,31 @@ func describeFences(state *metadata.State, leader *api.LeaderStatus) []api.Fence
 			DeclareLostAt: declareLostAt,
 		}
 	})
+}
+
+// describeFenceAction advises an operator. copyTargets is a subset of awaited.
+func describeFenceAction(state *metadata.State, leader *api.LeaderStatus, awaited, copyTargets api.NodeSet) string {
+	if awaited == 0 {
+		return "No action is needed: the leader is merging the recovered writes."
+	}
+	var sentences []string
+	if absent := awaited &^ copyTargets; absent != 0 {
+		sentences = append(sentences, fmt.Sprintf(
+			"Restart or reconnect %s: the writes are then merged and nothing is lost. For a node whose disk is "+
+				"permanently lost, run `quorate node declare-lost NODE`, which shows what may be lost.",
+			state.FormatNodes(absent)))
+	}
+	if copyTargets != 0 {
+		sentences = append(sentences, fmt.Sprintf(
+			"Keep %s running: the leader copies the recovered writes there before it merges them, which needs free "+
+				"disk space of up to twice their size.", state.FormatNodes(copyTargets)))
+	}
+	for _, replica := range leader.Replicas {
+		if replica.DiskFull && slices.Contains(state.ListNodeNames(awaited), replica.Name) {
+			sentences = append(sentences, fmt.Sprintf("The disk of %s is full: free space there.", replica.Name))
+		}
+	}
+	return strings.Join(sentences, " ")
 }
 
 func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unreachable api.NodeSet) []string {
