@@ -190,7 +190,7 @@ func (f *fixture) deliverMessages(from api.NodeID) {
 		case message.Kind == KindFrames:
 			require.NoError(f.t, f.merger.HandleFrames(f.host.Time, from, &message))
 			require.NoError(f.t, f.merger.HandleFrames(f.host.Time, from, &message), "a repeated fetch is answered twice")
-		case !receiver.isDown:
+		case message.Kind == KindFetch && !receiver.isDown:
 			receiver.fetchCount++
 			receiver.reporter.HandleFetch(message.Start)
 			f.deliverMessages(sent.To)

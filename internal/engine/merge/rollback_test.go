@@ -78,6 +78,25 @@ func TestLiftAwaitsTheCopyOnATornSoleHolder(t *testing.T) {
 	}
 }
 
+func TestFinalizeDoesNotEndTheWaitForATornSoleHolder(t *testing.T) {
+	f := newTornSoleHolderFixture(t)
+	f.requireWait(oldLeader)
+	f.state.ClusterVersion, f.getFence().Offers[replica] = api.ClusterVersion4, 11
+	f.merger.SetState(f.state)
+	f.getFence().Undecided = f.requireCommand().AddUndecided.UndecidedWrites
+	f.commands = nil
+	f.requireWait(oldLeader)
+	f.nodes[oldLeader].report.DurableIndex = f.getLastIndex(false)
+	f.requireLift(11, fencedTable)
+}
+
+func TestSuccessorAfterFinalizeAwaitsATornSoleHolder(t *testing.T) {
+	f := newTornSoleHolderFixture(t)
+	f.store.lastMerged = 11
+	f.state.ClusterVersion, f.getFence().Offers[replica] = api.ClusterVersion4, 11
+	f.requireWait(oldLeader)
+}
+
 // An expected failure: see journal/bug-f215-floor-before-finalize.md. Correct: no read shows the orphan, because it is
 // not merged before oldLeader has stored it.
 func TestKnownBugF215OrphanIsMergedBelowItsFloorBeforeFinalize(t *testing.T) {

@@ -70,9 +70,10 @@ func findAwaitedGroup(
 
 // findAwaitedSoleHolders returns the nodes of which one must store the merged entries before fence lifts. An orphan
 // without a decision is merged if its sole holder has a torn append. It meets its floor once that node has the copy.
-// From api.ClusterVersion4 on, that node stores the orphan before the merge: see advanceCopy.
+// From api.ClusterVersion4 on, the job's restarted nodes store the orphan before the merge: see advanceCopy. A job that
+// began before that version has none.
 func (m *Merger) findAwaitedSoleHolders(j *job, fence *metadata.Fence) (awaited api.NodeSet) {
-	if len(j.mergedUndecided) == 0 || m.state.GetClusterVersion() >= api.ClusterVersion4 {
+	if len(j.mergedUndecided) == 0 {
 		return 0
 	}
 	// An earlier leader's merged entries precede the epoch's first entry.
@@ -88,6 +89,10 @@ func (m *Merger) findAwaitedSoleHolders(j *job, fence *metadata.Fence) (awaited 
 		if soleHolders := grant.FindSoleHolders(); soleHolders&(holders|getDeclaredNodes(fence)) == 0 {
 			awaited |= soleHolders
 		}
+	}
+	if m.state.GetClusterVersion() >= api.ClusterVersion4 {
+		coverage := m.describeCoverage(fence)
+		awaited &= coverage.Accounted & coverage.Uncertain &^ j.restarted
 	}
 	return awaited
 }
