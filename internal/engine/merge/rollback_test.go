@@ -81,7 +81,7 @@ func TestLiftAwaitsTheCopyOnATornSoleHolder(t *testing.T) {
 func TestFinalizeDoesNotEndTheWaitForATornSoleHolder(t *testing.T) {
 	f := newTornSoleHolderFixture(t)
 	f.requireWait(oldLeader)
-	f.state.ClusterVersion, f.getFence().Offers[replica] = api.ClusterVersion4, 11
+	f.state.ClusterVersion, f.getFence().Offers = api.ClusterVersion4, map[api.NodeID]uint64{replica: 11}
 	f.merger.SetState(f.state)
 	f.getFence().Undecided = f.requireCommand().AddUndecided.UndecidedWrites
 	f.commands = nil
@@ -93,7 +93,7 @@ func TestFinalizeDoesNotEndTheWaitForATornSoleHolder(t *testing.T) {
 func TestSuccessorAfterFinalizeAwaitsATornSoleHolder(t *testing.T) {
 	f := newTornSoleHolderFixture(t)
 	f.store.lastMerged = 11
-	f.state.ClusterVersion, f.getFence().Offers[replica] = api.ClusterVersion4, 11
+	f.state.ClusterVersion, f.getFence().Offers = api.ClusterVersion4, map[api.NodeID]uint64{replica: 11}
 	f.requireWait(oldLeader)
 }
 
