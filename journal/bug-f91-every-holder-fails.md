@@ -39,7 +39,7 @@ is now suspected only after `declare-lost`.
 
 The disks are the same. The first is a plain replacement and leaves no record, so the second leaves none (`TestKnownBugF91ImageOfACleanStopAndWipeLeaveNoRecord`). A witness would have recorded that start, and refutes the copy.
 
-The write itself is lost in every case. The record first omitted a write below the fork ([F227](bug-f227-dropped-write-below-the-fork.md)), and one that preceded a merged write ([F228](bug-f228-lost-write-before-a-merged-one.md)).
+The write itself is lost in every case. The record first omitted a write below the fork ([F227](bug-f227-dropped-write-below-the-fork.md)), one that preceded a merged write ([F228](bug-f228-lost-write-before-a-merged-one.md)), and one whose merged copy was lost ([F238](bug-f238-lost-copies-of-a-merge.md)).
 
 ## The only holder is also the gateway
 

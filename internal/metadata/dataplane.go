@@ -176,6 +176,8 @@ type LiftFence struct {
 	// They are set only for Fence.HasPendingLoss.
 	LastMergedIndex uint64    `json:",omitempty"`
 	DroppedWrites   IndexRuns `json:",omitzero"`
+	// Copies needs api.ClusterVersion4.
+	Copies MergedCopies `json:",omitzero"`
 	// IsPossible is that of the Loss.
 	IsPossible bool `json:",omitempty"`
 	// CheckedTables, without LostTables, leaves a LossCheck that awaits Unreported.

@@ -60,6 +60,7 @@ func (s *State) setLeader(command *SetLeader) error {
 		s.Losses = append(s.Losses, s.listTornLogLosses(previous, winner.Position.Index, winner.coverage)...)
 	}
 	s.updatePendingLosses(previous, winner.Position.Index, winner.coverage)
+	s.recordLostMerges()
 	s.addFailoverChecks(winner.coverage)
 	s.Leader = winner.Node
 	s.LeaderRun = winner.Run
@@ -136,6 +137,7 @@ func (s *State) setGrants(command *SetGrants) error {
 	}
 	if command.CloseEarlier {
 		s.Losses = append(s.Losses, s.TakePendingLosses()...)
+		s.LiftedMerges = nil
 	}
 	if command.RecordsGateways && s.FirstGatewayEpoch == 0 {
 		s.FirstGatewayEpoch = s.Epoch

@@ -325,6 +325,7 @@ func (s *State) liftFence(command *LiftFence) error {
 		})
 		s.Losses = command.DroppedWrites.AppendLoss(s.Losses, fence.Epoch, fence.GetTables())
 	}
+	s.addLiftedMerge(fence, command.Copies)
 	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })
 	s.updateLostWriteTables()
 	return nil

@@ -93,6 +93,8 @@ type State struct {
 	LossChecks []LossCheck `json:",omitempty"`
 	// PendingLosses become Losses when the grants of the earlier epochs are closed.
 	PendingLosses []PendingLoss `json:",omitempty"`
+	// LiftedMerges holds those of the last epoch that has served.
+	LiftedMerges []LiftedMerge `json:",omitempty"`
 	// Losses includes the suspended writes of every restore up to ExaminedEpoch. Release 0.2.0 did not record them.
 	ExaminedEpoch uint64 `json:",omitempty"`
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -59,11 +60,11 @@ func (m *Merger) proposeLift(now host.Time, fence *metadata.Fence, r *resolution
 // completeLift sets the outcome in the job's lift. It reports false while further reports are likely.
 func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolution) (isComplete bool) {
 	j := r.job
-	if !r.receipts.setCandidates(j.suspects) {
+	unproven := slices.Sorted(maps.Keys(j.unproven))
+	if !r.receipts.setCandidates(unproven) {
 		return false
 	}
-	// A receipt proves that its write was decided. The next job merges it.
-	if slices.ContainsFunc(j.suspects, func(index uint64) bool { return r.receipts.acknowledged[index] }) {
+	if r.addProvenDecisions(unproven) {
 		m.host.CountEvent("receipt_replaces_decision")
 		j.isOutdated = true
 		return false
@@ -73,6 +74,14 @@ func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolutio
 	if fence.HasPendingLoss {
 		j.lift.LastMergedIndex = j.getLastMerged()
 		j.lift.DroppedWrites = j.listDropped(j.intents, j.lift.LastMergedIndex, j.mergedAtStart)
+	}
+	if j.getLastMerged() != 0 && m.state.GetClusterVersion() >= api.ClusterVersion4 {
+		// An earlier leader's merged entries precede the epoch's first entry.
+		copyIndex := max(r.loggedIndex, m.state.History[len(m.state.History)-1].FirstIndex)
+		j.lift.Copies = metadata.MergedCopies{
+			LastCopy:      api.Position{Epoch: m.state.Epoch, Index: copyIndex},
+			ResumedWrites: metadata.NewIndexRuns(slices.Sorted(slices.Values(r.resumed)), len(fence.GetTables())),
+		}
 	}
 	isLost, mayBeTorn := len(j.abandoned) > 0 || r.isRefuted(), len(j.torn) > 0 && len(suspect) > 0
 	if !isLost && mayBeTorn && now < r.getGraceEnd(now) {
@@ -97,8 +106,26 @@ func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolutio
 		unreported.FollowsCleanStops = len(fence.ListUnverifiedGrants(crashed)) == 0
 		j.lift.SurvivingIndex = checkedIndex
 		j.lift.CheckedTables, j.lift.Unreported = metadata.ListGrantTables(suspect), unreported
+	} else if checkedIndex < j.getSurvivingIndex() {
+		// No earlier version relays the dropped orphans, or has a loss check. One rollback may have taken their decisions.
+		j.lift.SurvivingIndex, j.lift.LostTables = checkedIndex, metadata.ListGrantTables(suspect)
 	}
 	return true
+}
+
+// addProvenDecisions reports whether the receipts decide any of unproven, which is ascending, anew. A receipt proves that
+// its write was decided, and so was whatever that has read. The next job merges them.
+func (r *resolution) addProvenDecisions(unproven []uint64) (hasNewDecision bool) {
+	for _, index := range slices.Backward(unproven) {
+		if !r.receipts.acknowledged[index] {
+			continue
+		}
+		hasNewDecision = hasNewDecision || !r.job.decided[index]
+		for _, dependency := range r.job.unproven[index] {
+			r.receipts.acknowledged[dependency] = true
+		}
+	}
+	return hasNewDecision
 }
 
 // getCheckedIndex returns the AfterIndex of a loss check. It precedes the suspects that no merged write follows, if

@@ -21,7 +21,8 @@ func TestSelectorTakesOnlyEntriesThatMayHaveCommitted(t *testing.T) {
 			Dependencies: dependencies,
 		}
 	}
-	s := selector{fence: fence, aborted: map[uint64]bool{14: true}}
+	s := newSelector(fence)
+	s.aborted[14] = true
 	for offset, orphan := range []*logentry.Entry{
 		newOrphan(1, rule.Fingerprint(), 9),  // 11: depends on the history.
 		newOrphan(2, rule.Fingerprint()),     // 12: table without a grant.

@@ -57,6 +57,9 @@ type resolution struct {
 	lossAt host.Time
 	// undecided holds the intents for which a job has found no decision.
 	undecided []storage.Intent
+	// resumed holds the indexes of the intents that any job has resumed, and loggedIndex is the highest of any job.
+	resumed     []uint64
+	loggedIndex uint64
 	// awaitedRules holds each selector.ruleToAwait that a job has found.
 	awaitedRules []string
 	// hasGap says that the present reporters all lack an orphan that precedes those of an accounted node.
@@ -409,6 +412,8 @@ func (m *Merger) beginMerging(j *job) {
 	for _, intent := range j.intents {
 		if resumed := j.selectCopy(logentry.KindResumed, intent.Index, intent.Entry); resumed != nil {
 			m.host.CountEvent("inherited_write_resumed")
+			r := m.resolutions[j.fence.Epoch]
+			r.resumed = append(r.resumed, intent.Index)
 			m.appendCopy(j, resumed)
 		}
 	}
@@ -417,6 +422,7 @@ func (m *Merger) beginMerging(j *job) {
 func (m *Merger) appendCopy(j *job, entry *logentry.Entry) {
 	m.lastAppendedIndex = m.appendEntry(entry)
 	j.loggedIndex = m.lastAppendedIndex
+	m.resolutions[j.fence.Epoch].loggedIndex = j.loggedIndex
 }
 
 func (m *Merger) isLossDue(now host.Time, fence *metadata.Fence) bool {

@@ -35,6 +35,8 @@ type selector struct {
 	// meet such a grant's rule replace it. suspects holds the orphans under them that have neither, ascending.
 	unverified []metadata.Grant
 	suspects   []uint64
+	// unproven maps each write that lacks its decision, or a write that it has read, to its dependencies.
+	unproven map[uint64][]uint64
 	// restarted holds the accounted nodes that may have rolled back, if they can store orphans. copyTargets holds those
 	// with which an undecided orphan will meet copyRule. Nothing more is selected once it is set.
 	restarted, copyTargets api.NodeSet
@@ -59,7 +61,9 @@ type selector struct {
 }
 
 func newSelector(fence *metadata.Fence) selector {
-	return selector{fence: fence, aborted: map[uint64]bool{}, decided: map[uint64]bool{}}
+	return selector{
+		fence: fence, aborted: map[uint64]bool{}, decided: map[uint64]bool{}, unproven: map[uint64][]uint64{},
+	}
 }
 
 // listAbortedInHistory reads selector.abortedInHistory from a store that has applied the fork.
@@ -159,6 +163,7 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 		if kind == logentry.KindMerged && HasGrantFor(s.unverified, write) {
 			s.suspects = append(s.suspects, index)
 		}
+		s.unproven[index] = write.Dependencies
 		return nil
 	}
 	for _, dependency := range write.Dependencies {
@@ -166,6 +171,7 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 		_, isAborted := slices.BinarySearch(s.abortedInHistory, dependency)
 		_, wasMerged := slices.BinarySearch(s.mergedEarlier, dependency)
 		if !isMerged && !wasMerged && (isAborted || dependency > s.fence.AfterIndex) {
+			s.unproven[index] = write.Dependencies
 			return nil
 		}
 	}

@@ -186,6 +186,34 @@ func TestPendingLossNamesAMajorityWriteBeforeAMergedOne(t *testing.T) {
 	s.requireReportedLoss(position)
 }
 
+// The merged copy of a weak write reaches only the leader, which is wiped, and a1, which returns as a recent image.
+func TestLossOfAMergedCopyLeavesALossRecord(t *testing.T) {
+	s := newScenario(t, threeNodesAndWitness)
+	orphan, leader := s.createOrphan(newPut("events", "k", "1"))
+	restored := s.findNode("a1")
+	allowReports := s.blockChannel("a1", host.ChannelMerge)
+	restored.start()
+	s.runFor(time.Second)
+	s.blockCatchUp(map[string]string{"b1": "c1", "c1": "b1"}[leader])
+	s.runFor(time.Second)
+	restored.setStalled(true, host.QueueControl)
+	s.runFor(5 * time.Millisecond)
+	image := s.takeImage(restored)
+	allowReports()
+	s.requireLift()
+	s.requireValue("events", "k", "1")
+	restored.rollBackDisk(image)
+	restored.setStalled(false, host.QueueControl)
+	s.findNode(leader).wipeDisk()
+	s.network.removeAllFaults()
+	s.startNodes("a1," + leader)
+	s.waitForElection(3)
+	position := orphan.Response.Receipt.Position
+	require.True(t, s.state.IsLost(position), "%+v", s.state.Losses)
+	require.False(t, s.state.IsLost(api.Position{Epoch: 1, Index: position.Index - 1}))
+	s.expectedChecker = CheckerOrder // The wiped leader had applied the copy.
+}
+
 func TestSingleFaultsLeaveNoLossRecord(t *testing.T) {
 	for name, injectFault := range map[string]func(*scenario, *node){
 		"crash":      func(_ *scenario, n *node) { n.kill() },

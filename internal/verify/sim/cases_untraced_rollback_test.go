@@ -165,21 +165,36 @@ func TestGatewayRevealsSimultaneousImagesOfBothHolders(t *testing.T) {
 // rollBackDecision has the named gateway acknowledge an ALL ORIGIN_GROUP put of "2" to events/k. It then stops group a.
 // The images of a1 and a2 have the write, that of a3 precedes it, and none has its decision.
 func (s *scenario) rollBackDecision(gateway string) {
-	const scope = "ALL ORIGIN_GROUP"
+	s.rollBackDecisions(gateway, func() []*call {
+		return []*call{s.startCall(gateway, newWrite("ALL ORIGIN_GROUP", newPut("events", "k", "2")))}
+	})
+}
+
+// rollBackDecisions is rollBackDecision for the writes that startWrites sends to the named gateways.
+func (s *scenario) rollBackDecisions(gateways string, startWrites func() []*call) {
 	s.confineLog(originNodes)
 	s.runFor(time.Second)
-	s.requireSuccess(s.startCall(gateway, newWrite(scope, newPut("events", "k", "1"))))
+	for _, gateway := range s.getNodes(gateways) {
+		s.requireSuccess(s.startCall(gateway.name, newWrite("ALL ORIGIN_GROUP", newPut("events", "k", "1"))))
+	}
 	s.runFor(5 * time.Millisecond)
 	s.stallControlDisks(true)
 	s.runFor(5 * time.Millisecond)
 	holders := s.getNodes(originNodes)
 	holders[2].setStalled(true, host.QueueLog)
-	write := s.startCall(gateway, newWrite(scope, newPut("events", "k", "2")))
+	writes := startWrites()
 	s.runFor(5 * time.Millisecond)
 	images := []*disk{s.takeImage(holders[0]), s.takeImage(holders[1]), s.takeImage(holders[2])}
 	holders[2].setStalled(false, host.QueueLog)
-	s.requireSuccess(write)
-	require.True(s.t, s.restoreImages(holders, images))
+	for _, write := range writes {
+		s.requireSuccess(write)
+	}
+	if !s.restoreImages(holders, images) {
+		require.Less(s.t, s.state.GetClusterVersion(), api.ClusterVersion4, "three rollbacks are tolerated")
+		for offset, holder := range holders {
+			holder.rollBackDisk(images[offset])
+		}
+	}
 	s.stallControlDisks(false)
 	s.network.removeAllFaults()
 }
@@ -279,28 +294,34 @@ func TestLossCheckEndsWithoutEvidence(t *testing.T) {
 	require.Empty(t, s.state.Losses)
 }
 
-// a1 is a group by itself, so it alone stores the write's decision. b1 stores the write, and misses the failover.
+// rollBackOnlyDecision has the named gateway acknowledge a put of "2" to events/k. a1 is a group by itself, so it alone
+// stores the decision, and rolls back. b1 stores the write, and misses the failover. It returns after the lift.
+func (s *scenario) rollBackOnlyDecision(gateway string) api.Position {
+	leader, replica := s.findNode("a1"), s.findNode("b1")
+	s.confineLog("a1,b1")
+	s.requireSuccess(s.startCall(gateway, newWrite("group_strict", newPut("events", "k", "1"))))
+	leader.setStalled(true, host.QueueControl)
+	s.runFor(5 * time.Millisecond)
+	image, frameCount := s.takeImage(leader), len(replica.disk.log.frames)
+	leader.setStalled(true, host.QueueLog)
+	write := s.startCall(gateway, newWrite("group_strict", newPut("events", "k", "2")))
+	s.requireCondition(func() bool { return len(replica.disk.log.frames) > frameCount })
+	replica.kill()
+	leader.setStalled(false, host.QueueLog)
+	position := s.requireSuccess(write).Receipt.Position
+	leader.rollBackDisk(image)
+	leader.setStalled(false, host.QueueControl)
+	s.network.removeAllFaults()
+	s.waitForLeader(2)
+	s.restartUntilLifted("a1,b1")
+	return position
+}
+
 func TestWriteWhoseOnlyDecisionIsRolledBackIsMerged(t *testing.T) {
 	for _, gateway := range []string{"c1", "a1"} {
 		t.Run(gateway, func(t *testing.T) {
 			s := newScenario(t, topology{7, 1, true})
-			leader, replica := s.findNode("a1"), s.findNode("b1")
-			s.confineLog("a1,b1")
-			s.requireSuccess(s.startCall(gateway, newWrite("group_strict", newPut("events", "k", "1"))))
-			leader.setStalled(true, host.QueueControl)
-			s.runFor(5 * time.Millisecond)
-			image, frameCount := s.takeImage(leader), len(replica.disk.log.frames)
-			leader.setStalled(true, host.QueueLog)
-			write := s.startCall(gateway, newWrite("group_strict", newPut("events", "k", "2")))
-			s.requireCondition(func() bool { return len(replica.disk.log.frames) > frameCount })
-			replica.kill()
-			leader.setStalled(false, host.QueueLog)
-			s.requireSuccess(write)
-			leader.rollBackDisk(image)
-			leader.setStalled(false, host.QueueControl)
-			s.network.removeAllFaults()
-			s.waitForLeader(2)
-			s.restartUntilLifted("a1,b1")
+			s.rollBackOnlyDecision(gateway)
 			s.requireValue("events", "k", "2")
 			require.Empty(t, s.state.Losses)
 		})
