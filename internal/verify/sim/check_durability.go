@@ -11,7 +11,6 @@ import (
 // checkDurability checks P1 and P5: an acknowledged write is missing only if destroyed disks alone met
 // the rule of each of its receipts, and the loss records name exactly the missing writes.
 func (o *oracle) checkDurability() {
-	o.checkLossesHaveCauses()
 	for _, write := range o.writeList {
 		switch {
 		case write.isEffective():
@@ -27,17 +26,6 @@ func (o *oracle) checkDurability() {
 		case len(write.receipts) > 0:
 			o.countEvent("durability_excused_by_pending_recover")
 		}
-	}
-}
-
-// checkLossesHaveCauses checks that no record, even a possible one, follows only clean stops, pauses and partitions.
-func (o *oracle) checkLossesHaveCauses() {
-	hasCause := o.eventCounts["fence_expired"] > 0 || slices.ContainsFunc(o.nodes, func(n *node) bool {
-		return n.isDataNode() && (n.hasCrashed || n.declarationCount > 0)
-	})
-	if len(o.state.Losses) > len(o.firstState.Losses) && !hasCause {
-		o.fail(CheckerLossRecord, "no data node has crashed, had a disk fault or been given up, but the losses are %+v",
-			o.state.Losses)
 	}
 }
 

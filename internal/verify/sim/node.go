@@ -62,6 +62,9 @@ type node struct {
 	hasTornLog bool
 	// hasCrashed says that the node has ever had a disk fault, or a process that ended without the stamp of a clean stop.
 	hasCrashed bool
+	// crashRecoveryEpoch is the epoch in which the node caught up after the last of those, or notRecovered. Its first start
+	// counts too: that disk looks like an image of itself.
+	crashRecoveryEpoch uint64
 	// isDeclaredLost and isRemovalRequested say that an operator's command may have taken effect.
 	isDeclaredLost, isRemovalRequested bool
 	// declarationCount counts the declarations of the node's loss that have not been refused.
@@ -74,7 +77,7 @@ func (s *simulation) addNode(member *metadata.Member) *node {
 	n := &node{
 		simulation: s, index: api.NodeID(len(s.nodes)), slot: member.ID, name: member.Name, group: member.Group,
 		isWitness: member.Witness, logger: s.newLogger(member.Name), vanishedWrites: map[*loggedWrite]uint64{},
-		spreadStamps: map[uint64]metadata.Stamp{}, hasNextRelease: s.upgrade.hasProposed,
+		spreadStamps: map[uint64]metadata.Stamp{}, hasNextRelease: s.upgrade.hasProposed, crashRecoveryEpoch: notRecovered,
 	}
 	n.disk = newDisk(n)
 	s.nodes = append(s.nodes, n)
@@ -119,7 +122,7 @@ func (n *node) start() {
 
 // kill stops the process at once. The store loses what it has not flushed.
 func (n *node) kill() {
-	n.hasCrashed = true
+	n.hasCrashed, n.crashRecoveryEpoch = true, notRecovered
 	if n.isRunning() {
 		n.simulation.tracef("%s: stop", n)
 		n.process.stop()
@@ -134,9 +137,11 @@ func (n *node) stopCleanly() {
 	if p == nil {
 		return
 	}
-	hadCrashed := n.hasCrashed
+	hadCrashed, recoveryEpoch := n.hasCrashed, n.crashRecoveryEpoch
 	n.kill()
-	n.hasCrashed = hadCrashed || (n.isDataNode() && p.certainAt == 0)
+	if p.certainAt != 0 {
+		n.hasCrashed, n.crashRecoveryEpoch = hadCrashed, recoveryEpoch
+	}
 	n.simulation.countEvent("stopped_cleanly")
 	n.simulation.checkError("stop "+n.name, p.machines.Control.RecordCleanStop())
 }

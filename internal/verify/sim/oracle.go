@@ -30,6 +30,8 @@ type oracle struct {
 	appliedVersions map[string]api.Position
 	// controlStates holds the first control state that was published with each version.
 	controlStates map[uint64]*metadata.State
+	// checkedLossCount is the number of loss records that checkLossesHaveCauses has seen.
+	checkedLossCount int
 	// leaders holds, for each epoch, the processes whose engines have had a state in which they lead it.
 	leaders map[uint64][]*process
 	// fencedTables holds the names of the tables that were ever fenced.
@@ -120,6 +122,7 @@ func newOracle(s *simulation) oracle {
 func (o *oracle) checkControlState(n *node, state *metadata.State) {
 	if first := o.controlStates[state.Version]; first == nil {
 		o.controlStates[state.Version] = state
+		o.checkLossesHaveCauses(state)
 	} else if !reflect.DeepEqual(first, state) {
 		o.fail(CheckerControlState, "%s has the state %s; another member has %s", n, formatState(state), formatState(first))
 	}

@@ -227,6 +227,9 @@ func (l observedLink) ReportLog(report metadata.LogReport) {
 	l.node.isRolledBack = l.node.isRolledBack && report.CompleteEpoch == 0
 	if report.CompleteEpoch != 0 && l.certainAt == 0 {
 		l.certainAt = l.simulation.now
+		if l.node.crashRecoveryEpoch == notRecovered {
+			l.node.crashRecoveryEpoch = report.CompleteEpoch
+		}
 	}
 	l.Link.ReportLog(report)
 }

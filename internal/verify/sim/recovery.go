@@ -138,7 +138,20 @@ func (s *simulation) needsOfflineRecovery() bool {
 	for _, n := range s.listMembers(func(n *node) bool { return n.lostIncarnation != 0 && n.isDamaged() }) {
 		destroyed = destroyed.With(n.slot)
 	}
-	return s.state.Leader == api.NoNode && s.meetsLogGrant(destroyed)
+	return s.state.Leader == api.NoNode && slices.ContainsFunc(s.state.Grants, func(grant metadata.Grant) bool {
+		return grant.IsLogGrant() && grant.Rule.IsMetBy(grant.Eligible&destroyed) && s.isGrantForHalf(&grant)
+	})
+}
+
+// isGrantForHalf reports whether exactly half of the data nodes of some state of its epoch are eligible for grant.
+func (s *simulation) isGrantForHalf(grant *metadata.Grant) bool {
+	for _, state := range s.oracle.controlStates {
+		nodes := state.GetTopology().GetNodes()
+		if state.Epoch == grant.Epoch && grant.Eligible&^nodes == 0 && 2*grant.Eligible.Count() == nodes.Count() {
+			return true
+		}
+	}
+	return false
 }
 
 // runFinalRequests writes to every table on every node, reads everything back, and asks for the fate of
