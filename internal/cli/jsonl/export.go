@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -196,17 +195,4 @@ func convertRow(exported *client.Row, readTime time.Time) storedvalue.Value {
 		converted.ExpiresAt = readTime.Add(exported.TTL).UnixMilli()
 	}
 	return converted
-}
-
-// ExportFile runs export on a new file, which it removes after a failure.
-func ExportFile(path string, export func(io.Writer) (ExportResult, error)) (ExportResult, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return ExportResult{}, err
-	}
-	result, err := export(file)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return result, errors.Join(err, os.Remove(path))
-	}
-	return result, nil
 }
