@@ -92,7 +92,7 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 	}
 	retryDeadline := cmp.Or(command.startTime, time.Now()).Add(command.replyTimeout + c.options.RetryTimeout)
 	command.replyTimeout += c.options.ReplyTimeout
-	mayHaveEffect, hasUnansweredAttempt := false, false
+	mayHaveEffect, hasUnansweredAttempt, hasRenewedLogin := false, false, false
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		result := c.runAttempt(ctx, command)
 		if result.err == nil {
@@ -100,8 +100,9 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 		}
 		mayHaveEffect = mayHaveEffect || result.mayHaveEffect
 		hasUnansweredAttempt = hasUnansweredAttempt || result.isUnanswered
-		mayRetry := result.isNodeFailure && (!mayHaveEffect || command.requestID != "") &&
-			!hasDeadlinePassed(retryDeadline)
+		mayRetry := (result.isNodeFailure || (result.hasLoginEnded && !hasRenewedLogin)) &&
+			(!mayHaveEffect || command.requestID != "") && !hasDeadlinePassed(retryDeadline)
+		hasRenewedLogin = hasRenewedLogin || result.hasLoginEnded
 		if mayRetry && mayHaveEffect && command.newResend != nil {
 			resend := command.newResend(ctx)
 			if mayRetry = resend != nil; mayRetry {
@@ -132,6 +133,8 @@ type attemptResult struct {
 	isUnanswered  bool
 	// isNodeFailure says that another node, or a later attempt, may give a final answer.
 	isNodeFailure bool
+	// hasLoginEnded says that a connection's login has ended. The password may be valid again.
+	hasLoginEnded bool
 }
 
 func (c *Client) runAttempt(ctx context.Context, command *command) (result attemptResult) {
@@ -151,6 +154,9 @@ func (c *Client) runAttempt(ctx context.Context, command *command) (result attem
 		result.mayHaveEffect = command.hasEffect && (result.isUnanswered || command.isAmbiguous(result.err))
 		result.isNodeFailure = command.isNodeFailure(result.err)
 		generation = connection.generation
+		if result.hasLoginEnded = c.options.Password != "" && errors.Is(result.err, ErrNoAuth); result.hasLoginEnded {
+			c.pool.renewConnections(generation)
+		}
 		if command.class == exclusiveClass {
 			if result.isUnanswered {
 				connection.fail(result.err)

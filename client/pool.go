@@ -44,7 +44,7 @@ type pool struct {
 	// ctx ends when the Client closes.
 	ctx    context.Context
 	cancel func()
-	// generation counts the failovers. Modulo the number of addresses, it selects the current node.
+	// generation grows at each failover and renewal. Modulo the number of addresses, it selects the current node.
 	generation atomic.Uint64
 	// waitingCount is the number of attempts on shared connections. activity signals that it has left 0, or that
 	// followNode has set needsProbe.
@@ -82,6 +82,11 @@ func newPool(options *Options) *pool {
 
 // abandonNode moves to the next node, unless another call has already left that of generation.
 func (p *pool) abandonNode(generation uint64) { p.generation.CompareAndSwap(generation, generation+1) }
+
+// renewConnections replaces the connections of generation by new ones to the same node, unless the pool has left it.
+func (p *pool) renewConnections(generation uint64) {
+	p.generation.CompareAndSwap(generation, generation+uint64(len(p.options.Addresses)))
+}
 
 // acquireConnection returns a connection of generation or a later one. Release one of exclusiveClass.
 func (p *pool) acquireConnection(ctx context.Context, class string, generation uint64) (*connection, error) {

@@ -54,11 +54,22 @@ func (r *Router) adoptContact(next *contact, hasGap bool) {
 func (r *Router) observeAccess(n *nodeConnection, status *nodeStatus) {
 	p := n.pool
 	if !status.IsAuthorized {
-		r.revokePool(p)
+		r.endLogin(n)
 	}
 	hasChanged := n.isActive() && status.IsAuthorized != r.admitsAnonymous
 	if p == r.anonymous && (hasChanged || r.server.GetState() == nil) {
 		r.admitsAnonymous = status.IsAuthorized
 		r.publishState()
+	}
+}
+
+// endLogin runs on the loop when the login of n has ended. That may be an earlier one than the pool's: a node that is
+// behind accepts a password under its former hash. So a standby is only closed. A revocation reaches the others too.
+func (r *Router) endLogin(n *nodeConnection) {
+	p := n.pool
+	if p != r.anonymous && !n.isActive() && n != p.userGateway.path && n.exchangeCount.Load() == 0 {
+		n.close(errUnneeded)
+	} else {
+		r.revokePool(p)
 	}
 }

@@ -231,14 +231,14 @@ func (n *nodeConnection) sendProbe(ctx context.Context) (err error) {
 	return err
 }
 
-// probeLeader has the leader check the pool's login, and revokes the pool if that has ended.
+// probeLeader has the leader check the pool's login, and calls endLogin if that has ended.
 func (n *nodeConnection) probeLeader(ctx context.Context) error {
 	answer, err := n.link.exchange(ctx, routerlink.KindProbe, nil)
 	if len(answer) > 0 {
 		err = api.ParseError(string(answer))
 	}
 	if hasCode(err, api.CodeNoAuth) {
-		n.pool.router.runOnLoop(func() { n.pool.router.revokePool(n.pool) })
+		n.pool.router.runOnLoop(func() { n.pool.router.endLogin(n) })
 	}
 	return err
 }

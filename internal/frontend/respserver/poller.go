@@ -60,12 +60,16 @@ func newPoller(server *Server) *poller {
 
 // enterPoller reports whether the poller reads c from now on. If so, the caller is no longer its reader.
 func (c *connection) enterPoller() bool {
+	if c.needsAuthentication() {
+		c.readsBeforePolling--
+		return false // Only a goroutine's reads have the timeout of a login, and a login can end.
+	}
 	if c.worker != nil {
 		c.worker = nil
 		return true
 	}
 	c.readsBeforePolling--
-	if c.readsBeforePolling > 0 || c.needsAuthentication() {
+	if c.readsBeforePolling > 0 {
 		return false
 	}
 	c.setReadTimeout(false)

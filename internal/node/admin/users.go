@@ -85,6 +85,9 @@ func (c *call) alterUser(definition userArgument) (api.CatalogChange, error) {
 	switch present := c.GetState().FindUser(user.Name); {
 	case definition.DropOldPassword:
 		command.PasswordChange = metadata.DropOldPassword
+	case present != nil && present.OldPasswordHash == "" && definition.Password != "" &&
+		auth.VerifyPassword(present.PasswordHash, string(definition.Password)):
+		user.PasswordHash = present.PasswordHash // A new salt would end the logins. Only that drops an old password.
 	case definition.AddPassword == "":
 	case present != nil && auth.VerifyPassword(present.PasswordHash, string(definition.AddPassword)):
 		return api.CatalogChange{}, fmt.Errorf("user %q already has that password", user.Name)
