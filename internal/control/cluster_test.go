@@ -73,7 +73,9 @@ type testNode struct {
 	receiveRate    int
 	receivingUntil host.Time
 	// connectionRate, unless 0, is the bytes per second of each connection to the node, which has its own queue.
-	connectionRate      int
+	connectionRate int
+	// fastSenders holds the nodes to whose connections connectionRate does not apply.
+	fastSenders         api.NodeSet
 	connectionBusyUntil [api.MaxMembers]host.Time
 	// receivedBytes counts by sender.
 	receivedBytes [api.MaxMembers]int
@@ -374,7 +376,7 @@ func (p *testProcess) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 				node.receivingUntil = max(node.receivingUntil, c.now) + duration
 				delay += node.receivingUntil - c.now
 			}
-			if node.connectionRate != 0 {
+			if node.connectionRate != 0 && !node.fastSenders.Contains(p.owner.id) {
 				delay += target.queueOnConnection(p.owner.id, len(parts[0]))
 			}
 			node.receivedBytes[p.owner.id] += len(parts[0])

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"encoding/binary"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
@@ -19,6 +21,7 @@ type link struct {
 	relayUntil host.Time
 	// membershipAt limits the rate of kindMembership messages.
 	membershipAt host.Time
+	rate         linkRateMonitor
 }
 
 // network sends control messages, and tracks which peers answer.
@@ -68,7 +71,9 @@ func (n *network) encodeMessage(to api.NodeID, m *message) []byte {
 }
 
 func (n *network) sendDirect(to api.NodeID, m message) {
-	n.host.Send(to, host.ChannelControl, n.encodeMessage(to, &m))
+	payload := n.encodeMessage(to, &m)
+	n.links[to].rate.sentBytes += uint64(len(payload))
+	n.host.Send(to, host.ChannelControl, payload)
 }
 
 func (n *network) sendToPeers(nodes api.NodeSet, m message) {
@@ -80,20 +85,46 @@ func (n *network) sendToPeers(nodes api.NodeSet, m message) {
 // sendRouted sends a message between the controller and a member. While their direct link is in doubt,
 // a copy goes through a third member, so that a partial partition does not hide State from anyone.
 func (n *network) sendRouted(to api.NodeID, m message) {
-	payload := n.encodeMessage(to, &m)
-	n.host.Send(to, host.ChannelControl, payload)
-	if n.links[to].twoWayUntil > n.now {
+	n.sendDirect(to, m)
+	n.sendCopy(to, m)
+}
+
+// sendCopy is the part of sendRouted that goes through a third member.
+func (n *network) sendCopy(to api.NodeID, m message) {
+	if n.links[to].twoWayUntil > n.now && !n.isTooSlow(to) {
 		return
 	}
 	if relay := n.chooseRelay(to); relay != api.NoNode {
-		n.sendDirect(relay, message{kind: kindRelayRequest, value: uint64(to), body: payload})
+		n.sendDirect(relay, message{kind: kindRelayRequest, value: uint64(to), body: n.encodeMessage(to, &m)})
 	}
 }
 
-// sendLog is sendRouted for entries and snapshots, which need evidence that the direct link is down. A link is also in
-// doubt while it is full, and copies would then keep it full, and overtake the messages that they follow.
+func (n *network) isAnswering(peer api.NodeID) bool {
+	return max(n.links[peer].heardUntil, n.links[peer].relayUntil) > n.now
+}
+
+// isTooSlow reports whether peer runs, and the direct link to it has delivered less than minLinkRate.
+func (n *network) isTooSlow(peer api.NodeID) bool {
+	return n.links[peer].rate.isTooSlow && n.isAnswering(peer)
+}
+
+// markHeartbeat returns the context of the next direct Raft heartbeat to a member.
+func (n *network) markHeartbeat(to api.NodeID) []byte {
+	rate := &n.links[to].rate
+	rate.recordHeartbeat(n.now, n.isAnswering(to), n.options.getLinkTimeout())
+	return binary.AppendUvarint(nil, rate.sentBytes)
+}
+
+// observeEcho takes the context of a heartbeat's response, which is empty for a copy.
+func (n *network) observeEcho(from api.NodeID, context []byte) {
+	byteCount, _ := binary.Uvarint(context)
+	n.links[from].rate.recordEcho(byteCount)
+}
+
+// sendLog is sendRouted for entries and snapshots, which need evidence that the direct link is down or nearly so. A
+// link is also in doubt while it is full, and copies would then keep it full, and overtake the messages that they follow.
 func (n *network) sendLog(to api.NodeID, m message) {
-	if n.links[to].unheardUntil > n.now {
+	if n.links[to].unheardUntil > n.now || n.isTooSlow(to) {
 		n.sendRouted(to, m)
 	} else {
 		n.sendDirect(to, m)
@@ -102,10 +133,16 @@ func (n *network) sendLog(to api.NodeID, m message) {
 
 // chooseRelay makes the controller try its peers at random, and a member answer by the last path that worked.
 func (n *network) chooseRelay(to api.NodeID) api.NodeID {
-	if peer := &n.links[to]; peer.relayUntil > n.now {
+	if peer := &n.links[to]; peer.relayUntil > n.now && !n.isTooSlow(peer.relay) {
 		return peer.relay
 	}
-	return n.drawNode(n.getTwoWayPeers().Without(to))
+	relays := n.getTwoWayPeers().Without(to)
+	for relay := range relays.All() {
+		if n.isTooSlow(relay) {
+			relays = relays.Without(relay)
+		}
+	}
+	return n.drawNode(relays)
 }
 
 // sendMembership tells a barred incarnation of the membership that bars it, at most once per Raft tick.

@@ -214,9 +214,7 @@ func (g *raftGroup) deliverRaft(m *raftpb.Message) {
 		// an empty probe starts the same entries, once.
 		m.Entries = nil
 	}
-	body, err := proto.Marshal(m)
-	g.failOnError(err)
-	envelope := message{kind: kindRaft, body: body, stampNodes: metadata.AllNodes}
+	envelope := g.encodeEnvelope(m)
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		// Votes are never relayed, so the winner has direct links to a majority.
@@ -226,6 +224,10 @@ func (g *raftGroup) deliverRaft(m *raftpb.Message) {
 		}
 	case raftpb.MsgApp, raftpb.MsgSnap:
 		g.network.sendLog(to, envelope)
+	case raftpb.MsgHeartbeat:
+		m.Context = g.network.markHeartbeat(to) // The library uses it only for ReadIndex.
+		g.network.sendDirect(to, g.encodeEnvelope(m))
+		g.network.sendCopy(to, envelope)
 	default:
 		g.network.sendRouted(to, envelope)
 	}
@@ -234,6 +236,12 @@ func (g *raftGroup) deliverRaft(m *raftpb.Message) {
 		// If the snapshot is lost, the follower rejects the next append and gets another.
 		g.raw.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 	}
+}
+
+func (g *raftGroup) encodeEnvelope(m *raftpb.Message) message {
+	body, err := proto.Marshal(m)
+	g.failOnError(err)
+	return message{kind: kindRaft, body: body, stampNodes: metadata.AllNodes}
 }
 
 // isProbing reports whether the controller does not know where the log of the Raft ID follower ends.
@@ -263,6 +271,9 @@ func (g *raftGroup) receiveRaft(from api.NodeID, envelope *message) {
 			g.heardAt = g.now
 			g.resetElectionTimer()
 		}
+	case raftpb.MsgHeartbeatResp:
+		g.network.observeEcho(from, m.GetContext())
+		m.Context = nil
 	case raftpb.MsgAppResp:
 		// The library answers a rejection with every unacknowledged entry, although the missing one may only have been
 		// overtaken. A lost one is reported again, at the latest after the next heartbeat.

@@ -119,3 +119,28 @@ func TestLargeMessageInTransitSendsNoLogThroughOthers(t *testing.T) {
 	})
 	require.Equal(t, 1, c.eventCounts["control_snapshot_installed"])
 }
+
+func TestLogIsRelayedAroundANearlyDeadLinkFromTheController(t *testing.T) {
+	for _, bytesPerSecond := range []int{100, 300, 600} {
+		c := startCluster(t, "a1 a2 b1 b2 c1 w1", 1)
+		c.runFor(2 * time.Second)
+		controller := c.getNode(listByRole(c)[0])
+		targets := []*testNode{c.getNode("a2"), c.getNode("b1")}
+		require.NotContains(t, targets, controller)
+		for _, target := range targets {
+			target.connectionRate, target.fastSenders = bytesPerSecond, (^api.NodeSet(0)).Without(controller.id)
+		}
+		c.runFor(8 * time.Second)
+		c.killNodes(c.getLeaderName())
+		require.Less(t, c.waitForLease(2), time.Second, "%d bytes/s", bytesPerSecond)
+		c.runFor(time.Second)
+		for _, target := range targets {
+			require.Equal(t, c.state.Version, target.view.State.Version, "%d bytes/s", bytesPerSecond)
+			target.connectionRate = 0
+		}
+		c.runFor(3 * time.Minute) // The queued messages keep their delays.
+		for _, target := range targets {
+			require.False(t, controller.process.network.isTooSlow(target.id))
+		}
+	}
+}
