@@ -111,6 +111,10 @@ func (s *State) addFailoverChecks(coverage Coverage) {
 		crashed.Uncertain &^= coverage.CleanlyStopped
 		check.FollowsCleanStops = len(s.listUnverifiedTables(start.Epoch, crashed)) == 0
 		restartedLeader := api.NodeSet(0).With(start.Leader) & coverage.Uncertain & coverage.Accounted
+		crashed.Uncertain &^= restartedLeader
+		if len(s.listUnverifiedTables(start.Epoch, crashed)) > 0 {
+			restartedLeader = 0
+		}
 		for _, gateway := range check.Gateways {
 			if !gateway.RanOn(restartedLeader) {
 				check.GatewayIDs = append(check.GatewayIDs, gateway.GatewayID)
@@ -165,7 +169,8 @@ func (s *State) listRecoveredTables() []Table {
 }
 
 // RanOn reports whether the gateway was that of one of nodes. No LossCheck awaits a gateway that has ended with the
-// process of the epoch's restarted leader: every crash of that node would leave a loss record.
+// process of the epoch's restarted leader: every crash of that node would leave a loss record. That exemption ends if
+// other crashed nodes meet a grant without it.
 func (id GatewayID) RanOn(nodes api.NodeSet) bool {
 	return id.Node != api.NoNode && nodes.Contains(id.Node)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
 )
 
 func TestRecoveredStateKeepsOnlyTheLostWriteTablesOfLossRecords(t *testing.T) {
@@ -34,4 +35,29 @@ func TestRecoveredStateDropsTheTableOfALossCheck(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, state.FindLostWriteTable(1))
 	require.NotNil(t, state.FindTable("events"))
+}
+
+// Both data nodes have restarted. a1 has led epoch 1, with a log grant that only holder meets.
+func TestFailoverAwaitsTheLeadersGatewayIfAnotherSoleHolderHasCrashed(t *testing.T) {
+	const leader, replica = api.NodeID(0), api.NodeID(1)
+	for name, test := range map[string]struct {
+		holder         api.NodeID
+		cleanlyStopped api.NodeSet
+		isAwaited      bool
+	}{
+		"leader":                  {leader, 0, false},
+		"replica":                 {replica, 0, true},
+		"cleanly stopped replica": {replica, api.NodeSet(0).With(replica), false},
+	} {
+		state, err := NewState("c", []Member{{Name: "a1", Group: "a"}, {Name: "b1", Group: "b"}}, []Table{{Name: "t"}}, nil)
+		require.NoError(t, err)
+		state.Epoch, state.FirstGatewayEpoch = 2, 1
+		state.History = History{{Epoch: 1, FirstIndex: 1, Leader: leader}, {Epoch: 2, FirstIndex: 5}}
+		holders := api.NodeSet(0).With(test.holder)
+		state.Grants = []Grant{{Epoch: 1, Rule: scope.NewRule("half", holders, 1), Eligible: holders}}
+		state.Gateways = []Gateway{{Epoch: 1, GatewayID: GatewayID{Node: leader}}}
+		nodes := state.GetReplicas()
+		state.addFailoverChecks(Coverage{Accounted: nodes, Uncertain: nodes, CleanlyStopped: test.cleanlyStopped})
+		require.Equal(t, test.isAwaited, state.FindLossCheck(1) != nil, name)
+	}
 }

@@ -161,6 +161,11 @@ func (m *Merger) listUnreported(fence *metadata.Fence, r *resolution, index uint
 			restartedLeader = restartedLeader.With(node)
 		}
 	}
+	others := m.describeCoverage(fence)
+	others.Uncertain &^= others.CleanlyStopped | restartedLeader
+	if len(fence.ListUnverifiedGrants(others)) > 0 {
+		restartedLeader = 0
+	}
 	for _, id := range r.receipts.unreported {
 		if !id.RanOn(restartedLeader) {
 			unreported.GatewayIDs = append(unreported.GatewayIDs, id)

@@ -385,6 +385,50 @@ func TestWipedLeaderAndRecentImageLeaveAPossibleLoss(t *testing.T) {
 	s.requireLossBefore(position, true)
 }
 
+// b1 alone stores a write of a1's own client. Only a crash of b1 makes a1's gateway count.
+func TestLeadersGatewayCountsIfAnotherHolderHasCrashed(t *testing.T) {
+	for _, holderFault := range []string{"rollback", "clean stop", "none"} {
+		t.Run(holderFault, func(t *testing.T) {
+			const scope = "ALL (b)"
+			s := newScenario(t, topology{5, 1, false})
+			leader, holder := s.findNode("a1"), s.findNode("b1")
+			s.confineLog("a1,b1")
+			s.commitWrite("async", newPut("events", "weak", "1"))
+			s.commitWrite(scope, newPut("events", "k", "1"))
+			s.runFor(5 * time.Millisecond)
+			holder.setStalled(true, host.QueueControl)
+			s.runFor(5 * time.Millisecond)
+			image := s.takeImage(holder)
+			leader.setStalled(true, host.QueueLog)
+			position := s.commitWrite(scope, newPut("events", "k", "2")).Position
+			leader.isDiskFull = true // The interrupted append stores nothing, and is not torn.
+			leader.kill()
+			leader.isDiskFull = false
+			expected := "2"
+			switch holderFault {
+			case "rollback":
+				holder.rollBackDisk(image)
+				expected = "1"
+			case "clean stop":
+				holder.stopCleanly()
+			}
+			holder.setStalled(false, host.QueueControl)
+			leader.setStalled(false, host.QueueLog)
+			s.network.removeAllFaults()
+			s.startNodes("a1,b1")
+			s.waitForLeader(2)
+			s.requireLift()
+			s.runFor(10*time.Minute + 5*time.Second)
+			s.requireValue("events", "k", expected)
+			if holderFault == "rollback" {
+				s.requireLossBefore(position, true)
+			} else {
+				require.Empty(t, s.state.Losses)
+			}
+		})
+	}
+}
+
 // restartCleanlyUntilLifted starts a1, and restarts it cleanly restartCount times before it can report to the merge.
 func (s *scenario) restartCleanlyUntilLifted(restartCount int) {
 	allowReports := s.blockChannel("a1", host.ChannelMerge)
