@@ -20,6 +20,9 @@ func (s *State) finalizeUpgrade(clusterVersion int) error {
 	if clusterVersion != current && clusterVersion != current+1 {
 		return fmt.Errorf("cannot change the cluster version from %d to %d: it rises by one", current, clusterVersion)
 	}
+	if current < api.ClusterVersion4 && clusterVersion == api.ClusterVersion4 {
+		s.UpgradeEpoch = s.Epoch
+	}
 	s.ClusterVersion = clusterVersion
 	return nil
 }

@@ -79,6 +79,9 @@ func NewRecoveredState(
 	if err := api.GetRelease().CheckClusterVersion(max(previous.GetClusterVersion(), state.ClusterVersion)); err != nil {
 		return nil, err
 	}
+	if state.UpgradeEpoch = previous.UpgradeEpoch; previous.GetClusterVersion() < api.ClusterVersion4 {
+		state.UpgradeEpoch = last.Epoch
+	}
 	state.Epoch = previous.Epoch + 1
 	state.History = previous.History.CutAt(last.Index)
 	state.FormerLeaders = previous.FormerLeaders

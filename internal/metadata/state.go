@@ -19,6 +19,8 @@ type State struct {
 	ClusterID        string
 	// ClusterVersion is read with GetClusterVersion. It is 0 in a state of release 0.2.0.
 	ClusterVersion int `json:",omitempty"`
+	// UpgradeEpoch is the epoch in which the cluster version reached api.ClusterVersion4, or 0 if it has begun there.
+	UpgradeEpoch uint64 `json:",omitempty"`
 	// Members is ascending in ID.
 	Members []Member
 	// NextSlot is where the search for a free slot starts. Slots rotate, because receipts and compiled

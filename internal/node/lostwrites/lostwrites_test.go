@@ -295,6 +295,25 @@ func TestAddIsSkippedIfItsClientMayHaveRepeatedIt(t *testing.T) {
 	require.Equal(t, [keyCount]string{"1", "1"}, c.listValues())
 }
 
+func TestLossFromBeforeFinalizeAddsToNoChangedCounter(t *testing.T) {
+	c := newModelCluster()
+	c.state.ClusterVersion = api.ClusterVersion4 - 1
+	c.last = api.Position{Epoch: 2}
+	for key := range 2 {
+		index := afterIndex + 1 + uint64(key)
+		c.reportWrite(index, "", false, newOperation(api.OpAdd, key, 0))
+		c.unusedIDs[api.HashRequestID(fmt.Append(nil, index, ""))] = true
+	}
+	put := newOperation(api.OpPut, 0, 5)
+	c.rows[string(put.Table)+string(put.Key)] = modelRow{value: put.Value, version: api.Position{Epoch: 2, Index: 1}}
+	finalize := &metadata.Proposal{Operator: &metadata.OperatorCommand{
+		Command: metadata.Command{FinalizeUpgrade: api.ClusterVersion4},
+	}}
+	c.state = metadata.ReplicatedState{State: c.state}.ApplyProposal(finalize).State
+	require.Contains(t, c.resubmitAll(t)[0].Reason, "may have a newer put")
+	require.Equal(t, [keyCount]string{string(put.Value), "1"}, c.listValues())
+}
+
 func newVersionedPut(key int, lostIndex uint64) api.Operation {
 	operation := newOperation(api.OpPut, key, 5)
 	operation.Condition = api.IfVersion

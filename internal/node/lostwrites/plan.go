@@ -164,6 +164,9 @@ func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost api.Po
 	case first.Condition == api.IfVersion:
 	case r.state.GetClusterVersion() < api.ClusterVersion4:
 		first.Condition = api.IfExists
+	case lost.Epoch < r.state.UpgradeEpoch: // An earlier put has left no tombstone.
+		return newSkipError("key %.128q of table %q has changed since the loss, which precedes `upgrade finalize`, "+
+			"so it may have a newer put", first.Key, first.Table)
 	default:
 		first.Condition = api.IfLastReplaced
 		first.Version = replacedAt
