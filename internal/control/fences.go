@@ -43,6 +43,7 @@ func (n *localNode) logNewLosses(previous *metadata.State) {
 	}
 	for _, loss := range state.Losses[len(previous.Losses):] {
 		n.host.Logger().Warn("recorded a loss: any write acknowledged after after_index is lost",
-			"epoch", loss.Epoch, "after_index", loss.AfterIndex, "tables", state.GetTableNames(loss.Tables))
+			"epoch", loss.Epoch, "after_index", loss.AfterIndex, "tables", state.GetTableNames(loss.Tables),
+			"possible", loss.IsPossible)
 	}
 }

@@ -102,10 +102,18 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 		add(api.EventFence, fmt.Sprint("lift ", fence.Epoch), "The fence of epoch %d on %s has lifted",
 			fence.Epoch, joinTableNames(previous, fence.GetTables()))
 	}
-	getLossID := func(loss metadata.Loss) string { return fmt.Sprint("loss ", loss.Epoch, loss.AfterIndex) }
+	getLossID := func(loss metadata.Loss) string {
+		if loss.IsPossible {
+			return fmt.Sprint("possible loss ", loss.Epoch, loss.AfterIndex)
+		}
+		return fmt.Sprint("loss ", loss.Epoch, loss.AfterIndex)
+	}
 	for _, loss := range listMissing(next.Losses, previous.Losses, getLossID) {
-		add(api.EventLoss, getLossID(loss), "Acknowledged writes of epoch %d above index %d to %s are lost",
-			loss.Epoch, loss.AfterIndex, joinTableNames(next, loss.Tables))
+		format := "Acknowledged writes of epoch %d above index %d to %s are lost"
+		if loss.IsPossible {
+			format = "Writes of epoch %d above index %d to %s may be lost; no acknowledgement of one is known"
+		}
+		add(api.EventLoss, getLossID(loss), format, loss.Epoch, loss.AfterIndex, joinTableNames(next, loss.Tables))
 	}
 	getName := func(member metadata.Member) string { return member.Name }
 	for _, member := range listMissing(previous.Members, next.Members, getName) {

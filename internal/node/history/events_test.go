@@ -77,3 +77,14 @@ func TestNewLeaderEndsTheDegradeOfItsPredecessor(t *testing.T) {
 		"5s Scope restored restored to ALL CLUSTER (the leader of epoch 2 has begun at the first step)",
 	}, formatEvents(store)[2:])
 }
+
+func TestPossibleLossIsWordedAsSuchUntilItIsConfirmed(t *testing.T) {
+	possible := &metadata.State{Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5, IsPossible: true}}}
+	confirmed := &metadata.State{Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5}}}
+	first, second := ListChanges(&metadata.State{}, possible), ListChanges(possible, confirmed)
+	require.Len(t, first, 1)
+	require.Contains(t, first[0].Message, "may be lost")
+	require.Len(t, second, 1)
+	require.Contains(t, second[0].Message, "are lost")
+	require.NotEqual(t, first[0].ID, second[0].ID)
+}
