@@ -56,13 +56,15 @@ func (s *Sequencer) checkNotAborted(r *prefetchedRequest, original *commit.Trans
 	}
 }
 
-// checkAfter returns the reason why a read cannot include the write at r.Position, or nil.
+// checkAfter returns the reason why a read cannot include the write at r.Position, or nil. The read then depends on
+// that write, whichever keys it has.
 func (s *Sequencer) checkAfter(r *prefetchedRequest) *api.Error {
 	index, err := s.resolvePosition(r)
 	if err != nil {
 		return err
 	}
 	if pending := s.overlay.findByIndex(index); pending != nil {
+		s.observe(pending)
 		return s.checkNotAborted(r, &pending.Transaction)
 	}
 	return s.checkNotAborted(r, nil)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -67,6 +68,36 @@ func TestAfterFailsIfItsWriteAborts(t *testing.T) {
 		s.requireError(api.CodeAborted, s.startCall("a1", read))
 		s.requireError(api.CodeAborted, s.startCall("a2", read))
 		s.runFor(time.Second)
+	}
+}
+
+func TestAfterOfAnotherKeyAwaitsItsPendingWrite(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 600 * time.Millisecond} { // It is suspended by then.
+		for _, commits := range []bool{false, true} {
+			t.Run(fmt.Sprint(delay, " ", commits), func(t *testing.T) { checkAfterOfPendingWrite(t, delay, commits) })
+		}
+	}
+}
+
+func checkAfterOfPendingWrite(t *testing.T, delay time.Duration, commits bool) {
+	s := newScenario(t, threeNodes)
+	heal := s.isolateNodes("a3")
+	write := s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=3s)", newPut("bookings", "k", "new")))
+	s.runFor(delay)
+	read := newGet("bookings", "other")
+	read.Consistency, read.Position = api.After, s.oracle.writeList[0].version
+	reads := []*call{s.startCall("a1", read), s.startCall("a2", read)}
+	s.runFor(100 * time.Millisecond)
+	if commits {
+		heal()
+	}
+	s.runFor(5 * time.Second)
+	for _, current := range append(reads, write) {
+		if commits {
+			require.True(t, current.hasSucceeded())
+		} else {
+			s.requireError(api.CodeAborted, current)
+		}
 	}
 }
 
