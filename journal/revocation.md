@@ -7,7 +7,7 @@ a dropped user. And a node that was paused or cut off has an old copy: when it r
 |---|---|
 | Through the leader | Each request carries a hash of the user's password hash, and the leader checks it and the rights. The salt makes it differ for a user who is created again |
 | The feed and local reads | A replica accepts no frame or checkpoint before its control state has the source's last revocation. The reply is checked after the read |
-| Waiting reads | A revocation replaces their replies. A write keeps its own, which alone is true |
+| Waiting reads | A revocation replaces their replies, with `NOPERM` [once it is confirmed](bug-f230-undone-revocation.md). A write keeps its own, which alone is true |
 | `ADMIN` | It first asks the leader for its state's version, and waits for that version. Without an answer it proceeds, so a change also names its author, whom the control group checks as it applies it |
 
 The author came later. A model-written check dropped an administrator while its node was partitioned, sent `table.drop` there, and healed

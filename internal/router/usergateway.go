@@ -1,9 +1,11 @@
 package router
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -126,10 +128,11 @@ func (l *userGateway) setState(state *metadata.State) {
 	if l.state == nil && l.pool.login.user != "" {
 		go l.pool.warmLogins(addresses)
 	}
-	if l.state != nil && auth.HasRevocation(l.state, state) {
-		l.revokeReads(state)
-	}
+	hasRevocation := l.state != nil && auth.HasRevocation(l.state, state)
 	l.state = state
+	if hasRevocation {
+		l.revokeReads()
+	}
 	l.publishView()
 	r := l.pool.router
 	r.addresses.setMembers(addresses)
@@ -138,16 +141,49 @@ func (l *userGateway) setState(state *metadata.State) {
 	}
 }
 
-// revokeReads ends the waiting reads that the rights in state deny. New requests are left to the nodes, because state
-// may lack a right that has just been granted.
-func (l *userGateway) revokeReads(state *metadata.State) {
+// revokeReads ends the waiting reads that the rights in l.state deny. New requests are left to the nodes, because
+// l.state may lack a right that has just been granted.
+func (l *userGateway) revokeReads() {
 	l.pool.router.server.RevokeReads(func(request *api.Request) *api.Error {
 		if request.Credential != l.pool.credential {
 			return nil
 		}
-		denial, _ := errors.AsType[*api.Error](auth.AuthorizeRequest(state, request.User, request))
+		denial, _ := errors.AsType[*api.Error](auth.AuthorizeRequest(l.state, request.User, request))
 		return denial
+	}, l.confirmState)
+}
+
+var errUnconfirmedState = errors.New("the relaying node may be behind the write leader's control state")
+
+// confirmState returns nil if l.state includes the rights that the leader had at some time during the call. The
+// leader's own link carries them before its reply. It runs outside the loop.
+func (l *userGateway) confirmState(ctx context.Context) error {
+	result := make(chan error, 1)
+	request := api.Request{Kind: api.KindStateVersion, User: l.pool.login.user, Credential: l.pool.credential}
+	call := &gateway.Call{Request: request, Done: func(call *gateway.Call) {
+		version, _ := strconv.ParseUint(string(call.Response.Value), 10, 64) // The leader has formatted it.
+		switch isDirect := l.leader != nil && l.path == l.leader.node; {
+		case call.Response.Error != nil:
+			result <- call.Response.Error
+		case isDirect || l.state.Version >= version:
+			result <- nil
+		default:
+			result <- errUnconfirmedState
+		}
+	}}
+	l.pool.router.loop.Post(func() {
+		if l.isRevoked {
+			result <- errRevoked
+		} else {
+			l.gateway.Submit(call)
+		}
 	})
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // warmLogins has each node verify the pool's password, so that no failover waits for the slow hash.

@@ -91,3 +91,23 @@ func TestNodeThatMissedAGrantDeniesNoCommittedWrite(t *testing.T) {
 	require.Empty(t, f.dialAsUser(f.leader, "app").runLine(booking))
 	require.Regexp(t, "^UNKNOWN id=booking .*may be outdated", outdated.runLine(booking))
 }
+
+func TestRouterThatCatchesUpDeniesNoReadByAnUndoneRevocation(t *testing.T) {
+	f := startFixture(t, devcluster.Options{RouterCount: 1})
+	f.createUser("root", adminRights)
+	f.createUser("reader", map[string]string{"bookings": "read"})
+	router := f.GetManifest().Routers[0]
+	connection := f.dialAsUser(devcluster.Node{ClientAddress: router.ClientAddress}, "reader")
+	for range 8 { // The read races with the states, which arrive on other sockets.
+		f.waitUntil("the read is served", func() bool { return connection.runLine("GET bookings k") == "" })
+		f.injectFault("pause", router.Name)
+		for _, right := range []string{"none", "read"} {
+			user := client.User{Name: "reader", Rights: map[string]string{"bookings": right}}
+			_, err := f.database.AlterUser(t.Context(), user)
+			require.NoError(t, err)
+		}
+		connection.sendLine("GET bookings k")
+		f.injectFault("resume", router.Name)
+		require.Regexp(t, "^(REFUSED|$)", connection.readError())
+	}
+}

@@ -228,9 +228,10 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 	if !isTimed(request.Kind) {
 		trace = stages.Trace{}
 	}
+	callContext := ctx
 	if !hasEffect(request) {
 		var stop func()
-		ctx, stop = a.server.watchAccess(ctx, func(state *metadata.State) error {
+		callContext, stop = a.server.watchAccess(ctx, func(state *metadata.State) error {
 			if err := auth.CheckRequest(state, request); err != nil {
 				return err
 			}
@@ -242,8 +243,13 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 		Request: *request, IDText: idText, BufferBytes: bufferBytes, Trace: trace,
 		Address: a.Address, Session: &gateway.Session{Output: a.Output},
 	}
-	a.server.admitSingleCall(ctx, call)
-	return a.server.executeCall(ctx, call)
+	a.server.admitSingleCall(callContext, call)
+	response, err := a.server.executeCall(callContext, call)
+	if err != nil && hasCode(context.Cause(callContext), api.CodeNoPerm) && !hasEffect(request) {
+		response.Error = ConvertError(a.reviewRevocation(ctx, request, context.Cause(callContext)))
+		return response, response.Error
+	}
+	return response, err
 }
 
 // prepareRequest validates and authorizes a client's request, and completes its identity. The values must not be

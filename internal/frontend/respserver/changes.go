@@ -163,9 +163,11 @@ var errFeedStateChanged = api.Errorf(api.CodeRefused,
 	"the table or the user's right has changed since this node's control state at the command's arrival").
 	WithReason(api.ErrorBehind)
 
-// reviewFeedDenial returns the reply to a command that cause has ended. The state behind a drop may precede arrivedAt.
+// reviewFeedDenial returns the reply to a command that cause has ended. The state behind it may precede arrivedAt.
 func (a Access) reviewFeedDenial(ctx context.Context, arrivedAt host.Time, cause *api.Error, tableName string) error {
-	if cause.Code != api.CodeErr {
+	if cause.Code == api.CodeNoPerm {
+		arrivedAt = a.server.readClock() // A command that has blocked gets the whole denialTimeout.
+	} else if cause.Code != api.CodeErr {
 		return cause
 	}
 	if err := a.server.confirmDenial(ctx, arrivedAt, cause); err != nil {

@@ -1,6 +1,7 @@
 package respserver_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,6 +48,7 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 			waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 2 })
 
 			node.SetState(metadata.State{Users: []metadata.User{test.user}, Leader: api.NoNode})
+			node.SetState(metadata.State{Users: []metadata.User{test.user}}) // The leader confirms a NOPERM.
 			require.Contains(t, answered.readReply(), test.expected)
 			require.Contains(t, answered.readReply(), test.expected)
 			require.Equal(t, expectedReceipt, answered.readReply(), "the write took effect before the revocation")
@@ -59,6 +61,45 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 			require.Equal(t, expectedReceipt, unanswered.runInline("PUT t k v"))
 		})
 	}
+}
+
+// The node learns of the revocation while the reads wait, and of the later grant only when it asks the leader.
+func TestUndoneRevocationDeniesNoWaitingRead(t *testing.T) {
+	users := []metadata.User{newUser(t, "app", map[string]string{"t": "read"})}
+	withoutRights := []metadata.User{{Name: "app", PasswordHash: users[0].PasswordHash}}
+	node := respservertest.Start(t, respservertest.Config{Respond: func(request *api.Request) api.Response {
+		if request.Kind == api.KindStateVersion {
+			return api.Response{Value: []byte("3")}
+		}
+		return respservertest.EchoKey(request)
+	}})
+	node.SetState(metadata.State{Version: 1, Users: users})
+	answered, unanswered := dialNode(t, node), dialNode(t, node)
+	require.Equal(t, "OK", answered.runInline("AUTH app secret"))
+	require.Equal(t, "OK", unanswered.runInline("AUTH app secret"))
+	answered.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
+	waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+
+	node.SetState(metadata.State{Version: 1, Users: users, Leader: api.NoNode})
+	unanswered.sendText("GET t k\r\n")
+	identity, err := node.Server.Authenticate(t.Context(), "app", "secret")
+	require.NoError(t, err)
+	access, err := node.Server.GetAccess(identity)
+	require.NoError(t, err)
+	result := make(chan error)
+	go func() {
+		_, err := access.Execute(t.Context(), &api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k")}, nil)
+		result <- err
+	}()
+	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 2 })
+
+	node.SetState(metadata.State{Version: 2, Users: withoutRights, Leader: api.NoNode})
+	node.SetState(metadata.State{Version: 3, Users: users})
+	require.NotContains(t, answered.readReply(), "NOPERM")
+	require.Contains(t, answered.readReply(), "-REFUSED")
+	require.Contains(t, unanswered.readReply(), "-REFUSED")
+	require.Regexp(t, "^(REFUSED|<nil>)", fmt.Sprint(<-result))
+	require.NotRegexp(t, "^-", unanswered.runInline("GET t k"))
 }
 
 func TestBlockedChangesEndsWithItsTable(t *testing.T) {

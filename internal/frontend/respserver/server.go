@@ -317,6 +317,9 @@ func (s *Server) finishCall(call *gateway.Call, isFromClient bool) {
 	response := &call.Response
 	if response.Error == nil {
 		if err := checkRead(s.GetState(), &call.Request); err != nil {
+			if isFromClient && err.Code == api.CodeNoPerm {
+				err = errAccessChanged // RevokeReads has not seen the call, and nothing has confirmed the state.
+			}
 			*response = api.Response{Kind: response.Kind, Error: err}
 		}
 	}
