@@ -51,6 +51,9 @@ type Archiver struct {
 	lastDictionary uint32
 	// gaps holds, in ascending order, those that no received frame has reached yet.
 	gaps []sequenceGap
+	// isSearchDue says that the archive may lack a dictionary of which search does not know.
+	isSearchDue bool
+	search      dictionarySearch
 	// lastName is the name of the last stored segment, or clusterName.
 	lastName string
 	// claimedAt is the write time of clusterName. An archive that a mount hides has the same names, but another time.
@@ -178,10 +181,15 @@ func (a *Archiver) reportProgress() {
 // Run copies until ctx ends, and then what the leader has logged so far. It retries after every failure but a gap.
 func (a *Archiver) Run(ctx context.Context) error {
 	limitedLogger := loglimit.New(a.logger)
+	a.search = a.startDictionarySearch(ctx)
+	defer func() { a.search.stop() }()
 	for ctx.Err() == nil {
 		err := a.flushIfDue(ctx)
 		if err == nil {
 			_, err = a.copyBatch(ctx)
+		}
+		if err == nil {
+			err = a.advanceDictionarySearch(ctx)
 		}
 		if errors.Is(err, ErrGap) {
 			return errors.Join(err, a.flushSegment(ctx))

@@ -23,9 +23,9 @@ type MissingDictionary struct {
 // FindDictionary returns the dictionary id of table from any intact catalog, or nil. A replay's own catalogs may lack
 // it: a backup omits those that the table's setting excludes, and CatalogFiles every content dictionary.
 func (a *Archive) FindDictionary(ctx context.Context, table api.TableID, id uint32) (*metadata.Dictionary, error) {
-	versions, err := a.listCatalogVersions(ctx)
-	for _, version := range slices.Backward(versions) {
-		catalog, err := a.readCatalog(ctx, version)
+	objects, err := a.listCatalogObjects(ctx)
+	for _, object := range slices.Backward(objects) {
+		catalog, err := a.readCatalogObject(ctx, object)
 		if errors.Is(err, ErrDamaged) {
 			continue
 		} else if err != nil {

@@ -6,6 +6,7 @@
 //	start                         the position before the first segment; absent if release 0.3.0 began the archive
 //	log/00000000012/345/678901    a Segment, named by its first index
 //	catalog/00000000000000000042  a Catalog, named by its State.Version
+//	catalog/00000000000000000042-dictionaries  the same from another node, with a dictionary that the others lack
 //
 // Objects are immutable, and a name can be created only once. So several archivers can share an archive: the first to
 // write a segment decides where it ends. A segment names its predecessor's last position and a catalog, and a catalog

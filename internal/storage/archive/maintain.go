@@ -121,9 +121,9 @@ func (a *Archive) Prune(ctx context.Context, index, stateVersion uint64, isDryRu
 			return objectCount, err
 		}
 	}
-	versions, err := a.listCatalogVersions(ctx)
-	for i := 0; err == nil && i < len(versions) && versions[i] < min(kept.CatalogVersion, stateVersion); i++ {
-		err = deleteObject(formatCatalogName(versions[i]))
+	objects, err := a.listCatalogObjects(ctx)
+	for i := 0; err == nil && i < len(objects) && objects[i].version < min(kept.CatalogVersion, stateVersion); i++ {
+		err = deleteObject(objects[i].formatName())
 	}
 	return objectCount, err
 }

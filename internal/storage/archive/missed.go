@@ -31,7 +31,8 @@ func (a *Archiver) storeMissedCatalogs(ctx context.Context, next *metadata.State
 	if isComplete() {
 		return nil
 	}
-	nodes, closeNodes := a.connectAllNodes(next)
+	a.isSearchDue = a.isSearchDue || !hasDictionariesAfter(next, a.lastDictionary)
+	nodes, closeNodes := a.connectAllNodes(a.nodes.nodes, next)
 	defer closeNodes()
 	for !isComplete() {
 		var catalogs []Catalog
@@ -100,9 +101,9 @@ func (a *Archiver) reportNamedGaps(frames []logentry.Frame) {
 	}
 }
 
-// connectAllNodes returns the archiver's own nodes, and the other data nodes of state.
-func (a *Archiver) connectAllNodes(state *metadata.State) (nodes []Node, closeNodes func()) {
-	nodes = slices.Clone(a.nodes.nodes)
+// connectAllNodes returns ownNodes, and the other data nodes of state.
+func (a *Archiver) connectAllNodes(ownNodes []Node, state *metadata.State) (nodes []Node, closeNodes func()) {
+	nodes = slices.Clone(ownNodes)
 	var closers []func()
 	for _, member := range state.Members {
 		isListed := slices.ContainsFunc(nodes, func(node Node) bool { return node.Address == member.ClientAddress })

@@ -111,3 +111,52 @@ func TestRestartedNodeDoesNotHideTheDictionaryOfARunningNode(t *testing.T) {
 		})
 	}
 }
+
+func TestArchiveGetsTheDictionaryOfANodeThatWasSilent(t *testing.T) {
+	for _, restartsArchiver := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			recordState := func(state *metadata.State) {
+				for _, mock := range f.mocks {
+					mock.source.Catalogs.RecordState(state, 0, time.Now())
+				}
+			}
+			recordState(newSequencedState(1))
+			f.archiveFor(3 * time.Second)
+			dictionary := metadata.Dictionary{ID: 1, Data: []byte("a name")}
+			trained, dropped := newSequencedState(2), newSequencedState(3)
+			trained.Tables = []metadata.Table{{ID: 1, Dictionaries: []metadata.Dictionary{dictionary}}}
+			trained.LastDictionary, dropped.LastDictionary = 1, 1
+			recordState(trained)
+			recordState(dropped)
+			for _, mock := range f.mocks[:2] {
+				restarted := &mock.source
+				restarted.Files.Directory = t.TempDir()
+				require.NoError(t, restarted.Files.OpenIncarnation(t.Context(), "one", 1))
+				require.NoError(t, restarted.Files.SaveCatalogs(t.Context(), &restarted.Catalogs))
+				restarted.Catalogs = CatalogRecorder{}
+				restarted.Catalogs.RecordState(dropped, 0, time.Now())
+			}
+
+			f.mocks[2].isFrozen.Store(true)
+			stop := f.startArchiver()
+			f.requireCurrent()
+			if restartsArchiver {
+				require.NoError(t, stop())
+				stop = f.startArchiver()
+				f.requireCurrent()
+			}
+			f.mocks[2].isFrozen.Store(false)
+			f.requireCurrent()
+			require.NoError(t, stop())
+			found, err := f.FindDictionary(t.Context(), 1, dictionary.ID)
+			require.NoError(t, err)
+			require.Equal(t, &dictionary, found)
+
+			_, err = f.Prune(t.Context(), f.mocks[0].getLeaderIndex()-20, dropped.Version, false)
+			require.NoError(t, err)
+			found, err = f.FindDictionary(t.Context(), 1, dictionary.ID)
+			require.NoError(t, err)
+			require.Nil(t, found, "Prune deletes the supplement")
+		})
+	}
+}

@@ -30,12 +30,40 @@ func formatCatalogName(version uint64) string {
 	return fmt.Sprintf("%s/%020d", catalogDirectory, version)
 }
 
-// listCatalogVersions returns the versions of the stored catalogs, in ascending order.
-func (a *Archive) listCatalogVersions(ctx context.Context) (versions []uint64, err error) {
+// supplementSuffix marks a catalog outside the chain of PreviousVersion, which has a dictionary that the chain lacks.
+const supplementSuffix = "-dictionaries"
+
+// catalogObject identifies an object of catalogDirectory.
+type catalogObject struct {
+	version      uint64
+	isSupplement bool
+}
+
+func (o catalogObject) formatName() string {
+	if o.isSupplement {
+		return formatCatalogName(o.version) + supplementSuffix
+	}
+	return formatCatalogName(o.version)
+}
+
+// listCatalogObjects returns the stored catalogs and supplements, in ascending order.
+func (a *Archive) listCatalogObjects(ctx context.Context) (objects []catalogObject, err error) {
 	names, err := a.store.ListNames(ctx, catalogDirectory)
 	for _, name := range names {
-		if version, err := strconv.ParseUint(name, 10, 64); err == nil {
-			versions = append(versions, version)
+		digits, isSupplement := strings.CutSuffix(name, supplementSuffix)
+		if version, err := strconv.ParseUint(digits, 10, 64); err == nil {
+			objects = append(objects, catalogObject{version, isSupplement})
+		}
+	}
+	return objects, err
+}
+
+// listCatalogVersions returns the versions of the stored catalogs, in ascending order.
+func (a *Archive) listCatalogVersions(ctx context.Context) (versions []uint64, err error) {
+	objects, err := a.listCatalogObjects(ctx)
+	for _, object := range objects {
+		if !object.isSupplement {
+			versions = append(versions, object.version)
 		}
 	}
 	return versions, err

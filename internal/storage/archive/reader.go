@@ -172,8 +172,13 @@ func (a *Archive) checkContinuity(segment *Segment, clusterID string, lastIndex 
 	return nil
 }
 
-func (a *Archive) readCatalog(ctx context.Context, version uint64) (catalog Catalog, err error) {
-	err = a.readObject(ctx, formatCatalogName(version), func(body []byte) error {
+func (a *Archive) readCatalog(ctx context.Context, version uint64) (Catalog, error) {
+	return a.readCatalogObject(ctx, catalogObject{version: version})
+}
+
+func (a *Archive) readCatalogObject(ctx context.Context, object catalogObject) (catalog Catalog, err error) {
+	version := object.version
+	err = a.readObject(ctx, object.formatName(), func(body []byte) error {
 		if err := json.Unmarshal(body, &catalog); err != nil {
 			return err
 		}
