@@ -25,7 +25,12 @@ type Receipt struct {
 	Leader      NodeID
 	// Replayed says that an earlier request with the same identity made the write.
 	Replayed bool
+	// NodeNames is nil unless the gateway's control state may lack a member. It then has the leader's name of each slot.
+	NodeNames *NodeNames
 }
+
+// NodeNames is indexed by NodeID. An unused slot has an empty name.
+type NodeNames [MaxMembers]string
 
 // Row is a key with its value and version.
 type Row struct {

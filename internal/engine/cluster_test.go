@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -33,6 +34,8 @@ type scriptedCluster struct {
 	nodes      []*scriptedNode
 	a, b, c    *scriptedNode
 	gateway    *gateway.Gateway
+	// gatewayState, unless nil, replaces the state of c in the view of gateway.
+	gatewayState *metadata.State
 	// withholdsLease stops the leader's renewals, and withholdsConfirmation the answers to its epoch queries.
 	// withholdsCommands drops its proposals.
 	withholdsLease, withholdsConfirmation, withholdsCommands bool
@@ -143,10 +146,15 @@ func (s *scriptedCluster) runStep() {
 		}
 		require.NoError(s.t, n.Failure)
 	}
-	s.gateway.SetView(s.c.view)
+	view := s.c.view
+	view.State = cmp.Or(s.gatewayState, view.State)
+	s.gateway.SetView(view)
 	s.gateway.Advance()
 	for _, sender := range s.nodes {
 		for _, message := range sender.TakeSent() {
+			if int(message.To) >= len(s.nodes) {
+				continue // An added member has no scriptedNode.
+			}
 			switch receiver := s.nodes[message.To]; {
 			case receiver != sender && (sender.isIsolated || receiver.isIsolated):
 			case message.Channel == host.ChannelReply:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -239,4 +240,24 @@ func TestIndexesOutOfOrderStopTheNode(t *testing.T) {
 		*index = original
 		require.NotPanics(t, func() { log.Advance(s.now) })
 	}
+}
+
+func TestReceiptNamesAMemberThatItsGatewayDoesNotKnow(t *testing.T) {
+	s := startScriptedCluster(t)
+	outdated := s.replicated.State
+	require.Nil(t, s.requireReceipt(s.submitPut("ALL CLUSTER", "k", "1"), allRule).NodeNames)
+
+	s.gatewayState = outdated
+	added, err := outdated.PreviewCommand(metadata.Command{AddMember: &metadata.Member{Name: "d", Group: "a"}})
+	require.NoError(t, err)
+	added.Version = outdated.Version + 1
+	s.replicated.State = added
+	s.runFor(100 * time.Millisecond)
+	receipt := s.requireReceipt(s.submitPut("ALL CLUSTER", "k", "2"), allRule)
+	receipt.ConfirmedBy = receipt.ConfirmedBy.With(s.replicated.State.FindMember("d").ID)
+	require.Equal(t, []string{"a", "b", "c", "d"}, outdated.ListConfirmerNames(&receipt))
+
+	s.gatewayState = nil
+	s.runFor(100 * time.Millisecond)
+	require.Nil(t, s.requireReceipt(s.submitPut("ALL CLUSTER", "k", "3"), allRule).NodeNames)
 }

@@ -46,6 +46,7 @@ type leader struct {
 	tracker    *commit.Tracker
 	merger     *merge.Merger
 	recipients recipientSet
+	names      memberNames
 
 	// inheritance is nil once it is resolved. Until then the leader logs nothing, and only lets replicas catch up.
 	inheritance   *commit.Inheritance
@@ -197,8 +198,10 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	l.advanceCredits(now)
 	contact := l.describeContact(now)
 	unixMillis := e.readClusterTime(now)
+	l.names.setState(e.view.State)
 	for _, s := range l.streams.ready {
 		s.reply.Contact = contact
+		s.reply.NodeNames = l.names.selectForStream(s)
 		if s.needsTime {
 			s.reply.Contact.Time = max(now-l.electedAt, 1)
 		}

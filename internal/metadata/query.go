@@ -121,6 +121,19 @@ func (s *State) ListNodeNames(nodes api.NodeSet) []string {
 	return names
 }
 
+// ListConfirmerNames returns the names of receipt.ConfirmedBy, in a slice that is never nil.
+func (s *State) ListConfirmerNames(receipt *api.Receipt) []string {
+	names := make([]string, 0, receipt.ConfirmedBy.Count())
+	for node := range receipt.ConfirmedBy.All() {
+		if receipt.NodeNames != nil && receipt.NodeNames[node] != "" {
+			names = append(names, receipt.NodeNames[node])
+		} else {
+			names = append(names, s.GetNodeName(node))
+		}
+	}
+	return names
+}
+
 // FormatNodes returns the names of nodes, such as "a1,a2".
 func (s *State) FormatNodes(nodes api.NodeSet) string {
 	return strings.Join(s.ListNodeNames(nodes), ",")

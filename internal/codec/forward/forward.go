@@ -87,7 +87,9 @@ type ReplyBatch struct {
 	// UnconfirmedTag, unless 0, is the first tag that no confirmation of the epoch has followed. See IsUnconfirmed.
 	UnconfirmedTag uint64
 	// Credits is nil if the last ones of the stream still apply.
-	Credits   *overload.Credits
+	Credits *overload.Credits
+	// NodeNames, unless nil, is the api.Receipt.NodeNames of Responses. It needs api.ClusterVersion4.
+	NodeNames *api.NodeNames
 	Reset     bool
 	Contact   Contact
 	Responses []api.Response

@@ -13,7 +13,8 @@ import (
 // A reply batch is encoded as follows.
 //
 //	batch    = version router run number sequence sequenced settled credits position stale_index unlogged_count
-//	            safe_index write_outage flags [unconfirmed_tag] [time] reset response_count response... runs
+//	            safe_index write_outage flags [unconfirmed_tag] [time] [names] reset response_count response... runs
+//	names    = name...                                                                        one for each slot
 //	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
@@ -26,8 +27,8 @@ const (
 	minRowBytes      = 4
 )
 
-// Only flagParallelReads is followed by unconfirmed_tag, and only flagTime by time.
-const flagInteractiveClients, flagParallelReads, flagTime byte = 1, 2, 4
+// Only flagParallelReads is followed by unconfirmed_tag, only flagTime by time, and only flagNodeNames by names.
+const flagInteractiveClients, flagParallelReads, flagTime, flagNodeNames byte = 1, 2, 4, 8
 
 // EstimateResponseSize returns an upper bound on the encoded size of response.
 func EstimateResponseSize(response *api.Response) int {
@@ -98,18 +99,24 @@ func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
 func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 	contact := &batch.Contact
 	buffer = append(buffer, encodeFlag(contact.HasInteractiveClients, flagInteractiveClients)|
-		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(contact.Time != 0, flagTime))
+		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(contact.Time != 0, flagTime)|
+		encodeFlag(batch.NodeNames != nil, flagNodeNames))
 	if contact.HasParallelReads {
 		buffer = wire.AppendUint(buffer, batch.UnconfirmedTag)
 	}
 	if contact.Time != 0 {
 		buffer = wire.AppendInt(wire.AppendInt(buffer, int64(contact.Time)), int64(contact.ElectedAt))
 	}
+	if batch.NodeNames != nil {
+		for _, name := range batch.NodeNames {
+			buffer = wire.AppendBytes(buffer, name)
+		}
+	}
 	return buffer
 }
 
 func readFlags(reader *wire.Reader, batch *ReplyBatch) {
-	flags := readEnum(reader, flagInteractiveClients|flagParallelReads|flagTime)
+	flags := readEnum(reader, flagInteractiveClients|flagParallelReads|flagTime|flagNodeNames)
 	batch.Contact.HasInteractiveClients = flags&flagInteractiveClients != 0
 	batch.Contact.HasParallelReads = flags&flagParallelReads != 0
 	if batch.Contact.HasParallelReads {
@@ -117,6 +124,12 @@ func readFlags(reader *wire.Reader, batch *ReplyBatch) {
 	}
 	if flags&flagTime != 0 {
 		batch.Contact.Time, batch.Contact.ElectedAt = time.Duration(reader.Int()), time.Duration(reader.Int())
+	}
+	if flags&flagNodeNames != 0 {
+		batch.NodeNames = new(api.NodeNames)
+		for node := range batch.NodeNames {
+			batch.NodeNames[node] = string(reader.Bytes())
+		}
 	}
 }
 
@@ -163,6 +176,7 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 		}
 		if hasReceipt(response.Kind) {
 			readReceipt(reader, &response.Receipt, previousRule)
+			response.Receipt.NodeNames = batch.NodeNames
 			previousRule = response.Receipt.Rule
 		}
 		if !hasOnlyReceipt(response.Kind) {

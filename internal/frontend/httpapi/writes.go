@@ -147,10 +147,10 @@ func (e *exchange) requestReceipt(request *api.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt, state := response.Receipt, e.access.GetState()
+	receipt, state := response.Receipt, e.handler.config.Backend.GetState()
 	return receiptReply{
 		Position: receipt.Position, Rule: receipt.Rule, Degraded: receipt.Degraded, Reason: receipt.Reason.String(),
-		ConfirmedBy: state.ListNodeNames(receipt.ConfirmedBy),
+		ConfirmedBy: state.ListConfirmerNames(&receipt),
 		AtRisk:      receipt.AtRisk,
 		Leader:      state.GetLeaderName(&receipt),
 		Results:     append([]int64{}, receipt.Results...),
@@ -184,7 +184,7 @@ func (e *exchange) requestOutcome(request *api.Request, message *outcomeRequest)
 		State:       response.Outcome.String(),
 		Position:    newOptional(response.Version, response.Version != api.Position{}),
 		Rule:        newOptional(response.Receipt.Rule, response.Receipt.Rule != ""),
-		ConfirmedBy: e.access.GetState().ListNodeNames(response.Receipt.ConfirmedBy),
+		ConfirmedBy: e.handler.config.Backend.GetState().ListConfirmerNames(&response.Receipt),
 		AtRisk:      response.Receipt.AtRisk,
 		User:        newOptional(request.GetIDOwner(), request.GetIDOwner() != ""),
 	}, nil

@@ -1,6 +1,8 @@
 package respserver
 
 import (
+	"strings"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/gateway"
@@ -26,6 +28,7 @@ type receiptKey struct {
 	degraded, atRisk bool
 	rule             string
 	epoch            uint64
+	nodeNames        *api.NodeNames
 }
 
 func (e *replyEncoder) encodeReply(cmd *command) {
@@ -66,13 +69,13 @@ const receiptFieldCount = 9
 func (e *replyEncoder) encodeReceiptFields(state *metadata.State, receipt *api.Receipt) {
 	key := receiptKey{
 		state, receipt.ConfirmedBy, receipt.Leader, receipt.Reason, receipt.Degraded, receipt.AtRisk, receipt.Rule,
-		receipt.Position.Epoch,
+		receipt.Position.Epoch, receipt.NodeNames,
 	}
 	if key != e.sharedKey {
 		fields := appendTextField(e.sharedFields[:0], "rule", receipt.Rule)
 		fields = appendFlagField(fields, "degraded", receipt.Degraded)
 		fields = appendTextField(fields, "reason", receipt.Reason.String())
-		fields = appendTextField(fields, "confirmed_by", state.FormatNodes(receipt.ConfirmedBy))
+		fields = appendTextField(fields, "confirmed_by", strings.Join(state.ListConfirmerNames(receipt), ","))
 		fields = appendFlagField(fields, "at_risk", receipt.AtRisk)
 		fields = appendTextField(fields, "leader", state.GetLeaderName(receipt))
 		e.sharedKey = key
@@ -91,7 +94,7 @@ func appendOutcomeReply(buffer []byte, protocol resp.Protocol, state *metadata.S
 	buffer = appendTextField(resp.AppendMapHeader(buffer, protocol, 6), "state", response.Outcome.String())
 	buffer = appendOptionalPosition(resp.AppendBulk(buffer, "position"), protocol, response.Version)
 	buffer = appendOptionalText(resp.AppendBulk(buffer, "rule"), protocol, response.Receipt.Rule)
-	buffer = appendTextField(buffer, "confirmed_by", state.FormatNodes(response.Receipt.ConfirmedBy))
+	buffer = appendTextField(buffer, "confirmed_by", strings.Join(state.ListConfirmerNames(&response.Receipt), ","))
 	buffer = appendFlagField(buffer, "at_risk", response.Receipt.AtRisk)
 	return appendOptionalText(resp.AppendBulk(buffer, "user"), protocol, call.Request.GetIDOwner())
 }
