@@ -114,7 +114,7 @@ func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.Ch
 	reader.turn = fairshare.GetTurn(ctx)
 	table := f.cluster.GetState().FindTable(request.Table)
 	if err = reader.fillPage(ctx, blockDeadline); err == nil && len(reader.page.Changes) > 0 {
-		err = f.checkLagDuration()
+		err = f.checkLagDuration(ctx)
 	}
 	if err == nil {
 		err = reader.checkNextCursor(ctx, table)

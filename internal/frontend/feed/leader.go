@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/frontend/feed/cursor"
 )
 
@@ -28,7 +29,9 @@ type lagMark struct {
 	// behindSince is when the first of successive positions became overdue, or zero. isOverdue is for the current one.
 	behindSince time.Time
 	isOverdue   bool
-	// isRefreshing says that checkLagDuration awaits the leader, and refreshedAt when it last finished.
+	// overdueTimer sets isOverdue even if no consumer reads before the node has applied position.
+	overdueTimer *time.Timer
+	// isRefreshing says that refreshLagMark awaits the leader, and refreshedAt when it last finished.
 	isRefreshing bool
 	refreshedAt  time.Time
 }
@@ -44,11 +47,14 @@ func (f *Feed) checkLeader(ctx context.Context) error {
 	defer mark.mutex.Unlock()
 	applied := f.store.GetApplied()
 	if !applied.Less(mark.position) {
-		if !mark.isOverdue {
-			mark.behindSince = time.Time{}
-		}
+		_ = mark.checkApplied(applied) // It ends behindSince, unless the previous position was overdue.
 		mark.position, mark.isOverdue = response.Version, false
 		mark.markedAt = time.Now()
+		if mark.overdueTimer == nil {
+			mark.overdueTimer = time.AfterFunc(lagTimeout, func() { _ = f.checkBehindSince() })
+		} else {
+			mark.overdueTimer.Reset(lagTimeout)
+		}
 	}
 	return mark.checkApplied(applied)
 }
@@ -61,6 +67,9 @@ func (m *lagMark) checkApplied(applied api.Position) error {
 			m.behindSince = m.markedAt.Add(lagTimeout)
 		}
 		return cursor.NewBehindError(m.position, applied)
+	}
+	if !applied.Less(m.position) && !m.isOverdue {
+		m.behindSince = time.Time{}
 	}
 	return nil
 }
@@ -84,18 +93,47 @@ func (f *Feed) checkLag(ctx context.Context) error {
 	return err
 }
 
-// checkLagDuration refuses a page with changes once the node has been behind for accessTimeout. It asks the leader in the
-// background, because a node that is cut off must serve its changes without delay.
-func (f *Feed) checkLagDuration() error {
-	if f.accessTimeout == 0 {
-		return nil
-	}
+// checkBehindSince returns a refusal if the node became behind at least accessTimeout ago, and has applied no position
+// of the leader in time since.
+func (f *Feed) checkBehindSince() error {
 	mark := &f.lagMark
 	mark.mutex.Lock()
 	defer mark.mutex.Unlock()
-	if err := mark.checkApplied(f.store.GetApplied()); err != nil && time.Since(mark.behindSince) >= f.accessTimeout {
+	applied := f.store.GetApplied()
+	_ = mark.checkApplied(applied)
+	if mark.behindSince.IsZero() || time.Since(mark.behindSince) < f.accessTimeout {
+		return nil
+	}
+	return cursor.NewBehindError(mark.position, applied)
+}
+
+// checkLagDuration refuses a page with changes once the node has been behind for accessTimeout.
+func (f *Feed) checkLagDuration(ctx context.Context) error {
+	if f.accessTimeout == 0 {
+		return nil
+	}
+	if f.checkBehindSince() == nil {
+		f.refreshLagMark()
+		return nil
+	}
+	// The node may have caught up since the last page. It proves that by applying a new position of the leader.
+	if err := f.checkLeader(ctx); isOverload(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
+	for deadline := time.Now().Add(applyTimeout); ; {
+		if err := f.checkBehindSince(); err == nil || !time.Now().Before(deadline) || !sleep.For(ctx, pollInterval) {
+			return err
+		}
+	}
+}
+
+// refreshLagMark asks the leader in the background, because a node that is cut off must serve its changes without delay.
+func (f *Feed) refreshLagMark() {
+	mark := &f.lagMark
+	mark.mutex.Lock()
+	defer mark.mutex.Unlock()
 	if !mark.isRefreshing && time.Since(mark.refreshedAt) >= leaderCheckInterval {
 		mark.isRefreshing = true
 		go func() {
@@ -105,7 +143,6 @@ func (f *Feed) checkLagDuration() error {
 			mark.isRefreshing, mark.refreshedAt = false, time.Now()
 		}()
 	}
-	return nil
 }
 
 func isOverload(err error) bool { return api.GetErrorReason(err) == api.ErrorOverload }

@@ -2,6 +2,7 @@ package feed_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -121,6 +122,44 @@ func TestPagesWithChangesAreRefusedAfterTheNodeWasBehindForAccessTimeout(t *test
 					time.Sleep(time.Second)
 				}
 				assert.False(t, test.isRefused)
+			})
+		})
+	}
+}
+
+func TestSteadyLagRefusesEveryPageUntilTheNodeHasCaughtUp(t *testing.T) {
+	const accessTimeout, lagTimeout = 20 * time.Second, 4500 * time.Millisecond
+	for _, pollSeconds := range []int{1, 12, 40} {
+		t.Run(fmt.Sprintf("a page every %d s", pollSeconds), func(t *testing.T) {
+			f := newFixture(t)
+			synctest.Test(t, func(t *testing.T) {
+				var lag atomic.Uint64 // The node applies one entry a second.
+				lag.Store(10)
+				changes := feed.New(f.log, f.store, &mockLeader{Cluster: f, respond: func() (api.Position, error) {
+					return api.Position{Epoch: 1, Index: f.store.GetApplied().Index + lag.Load()}, nil
+				}})
+				changes.SetAccessTimeout(accessTimeout)
+				applyFrames := func(count int) {
+					for range count {
+						time.Sleep(time.Second)
+						f.applyFrame(newPut(bookings, "a"))
+					}
+				}
+				applyFrames(1)
+				for startTime := time.Now(); time.Since(startTime) < 90*time.Second; applyFrames(pollSeconds) {
+					elapsed := time.Since(startTime)
+					_, err := changes.ReadChanges(t.Context(), api.ChangesRequest{Limit: 1})
+					if elapsed < lagTimeout+accessTimeout {
+						assert.NoError(t, err, elapsed)
+					} else {
+						assert.ErrorContains(t, err, "REFUSED this node is behind", elapsed)
+					}
+				}
+				lag.Store(0)
+				applyFrames(10)
+				page, err := changes.ReadChanges(t.Context(), api.ChangesRequest{Limit: 1})
+				assert.NoError(t, err)
+				assert.Len(t, page.Changes, 1)
 			})
 		})
 	}
