@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -107,7 +108,7 @@ func selectRows(ctx context.Context, source *client.Client, options *ExportOptio
 // is replaced during the export still fails it.
 func omitNewerTables(ctx context.Context, source *client.Client, options ExportOptions) (names []string, err error) {
 	for _, table := range options.Tables {
-		_, err := source.GetRange(ctx, client.RangeQuery{Table: table, Limit: 1, ReadOptions: options.Read})
+		_, err := readPage(ctx, source, client.RangeQuery{Table: table, Limit: 1, ReadOptions: options.Read})
 		if err == nil {
 			names = append(names, table)
 		} else if !errors.Is(err, client.ErrInvalid) || !strings.HasSuffix(err.Error(), api.NewerTableSuffix) {
@@ -129,7 +130,7 @@ func exportTable(
 	ctx context.Context, source *client.Client, query client.RangeQuery, encoder rowEncoder, result *ExportResult,
 ) error {
 	for {
-		page, err := source.GetRange(ctx, query)
+		page, err := readPage(ctx, source, query)
 		for i := 0; err == nil && i < len(page.Rows); i++ {
 			err = encoder.encodeRow(query.Table, []byte(page.Rows[i].Key), convertRow(&page.Rows[i], page.Time))
 		}
@@ -143,6 +144,26 @@ func exportTable(
 		}
 		query.Start = page.Next
 		query.Limit = chooseRowLimit(page.Rows, query.Limit)
+	}
+}
+
+// snapshotSource is the part of client.Client that readPage uses.
+type snapshotSource interface {
+	GetRange(ctx context.Context, query client.RangeQuery) (client.Page, error)
+	RenewSnapshot(ctx context.Context, id string, ttl time.Duration) (client.Snapshot, error)
+}
+
+// readPage reads at the snapshot query.At. A read waits for each pending write in its range, whose scope may allow more
+// time than the client's timeouts. So it is repeated after a timeout, while a renewal shows that the cluster works.
+func readPage(ctx context.Context, source snapshotSource, query client.RangeQuery) (client.Page, error) {
+	for {
+		page, err := source.GetRange(ctx, query)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return page, err
+		}
+		if _, renewalErr := source.RenewSnapshot(ctx, query.At, api.DefaultSnapshotTTL); renewalErr != nil {
+			return page, errors.Join(err, renewalErr)
+		}
 	}
 }
 
