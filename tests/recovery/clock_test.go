@@ -2,7 +2,6 @@ package recovery_test
 
 import (
 	"regexp"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -47,16 +46,10 @@ func TestRestoreToATimeRefusesWhileTwoClocksDisagree(t *testing.T) {
 	pointTime := takeTime()
 	o.runCommand("put", "bookings", "k", "mistake")
 	require.NoError(t, cluster.InjectFault("start", replicas[1]))
+	// The node answers a read only once it takes part in the cluster. The clocks must agree 1 s after that.
+	selectNodes(t, cluster, func(name string) bool { return name == replicas[1] }).waitForSuccess("get", "bookings", "k")
 	export := []string{"export", "bookings", "--archive", archive}
-	// The clocks disagree until the leader has heard the third one, which can follow that node's start.
-	laterTime := takeTime()
-	require.Eventually(t, func() bool {
-		output, err := o.newCommand(t.Context(), append(export, "--to-time", laterTime)).CombinedOutput()
-		if strings.Contains(string(output), "clocks disagreed") {
-			laterTime = takeTime()
-		}
-		return err == nil
-	}, testTimeout, pollInterval)
+	o.waitForSuccess(append(export, "--to-time", takeTime())...)
 	require.NoError(t, stopArchiver(syscall.SIGTERM))
 
 	require.Contains(t, o.runCommand(append(export, "--to-time", agreedTime)...), "good")
