@@ -18,4 +18,7 @@ Below 8 KiB/s, after 500 ms for the round trip, heartbeats and entries are copie
 
 **Cost.** A few bytes in each Raft heartbeat. A member with a round trip above 500 ms always gets copies. The opposite direction is not measured: a member's messages to the controller are copied only after 250 ms of silence.
 
-**Test.** `TestLogIsRelayedAroundANearlyDeadLinkFromTheController`.
+**The elected leader that did not learn of it** was replaced only after 25 s for the same cause: a member suspects only a leader whose election it knows of, and the others were no majority.
+
+**Tests.** `TestLogIsRelayedAroundANearlyDeadLinkFromTheController`. In the simulator, `TestFailoverEndsBesideDelayedLinksFromTheController` fails without the fix,
+and `TestLeaderThatNeverLearnsOfItsElectionIsReplaced` shows that an informed majority needs under 1 s.
