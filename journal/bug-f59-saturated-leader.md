@@ -28,7 +28,7 @@ The successor needs the whole log, or it loses the election. The first fix of `s
 With 1.5 s instead, one run's estimate was wrong by half, the last stage took 3.1 s, and 49 reads were refused.
 
 `switchover` first refused a node that needed over 10 s at its own recent rate. That rate is only its share of the full link: in the simulator the estimate was 5.6 to 14.1 s for handovers that took 3.6 to 4.3 s, and 8 of 32 seeds were refused.
-It now refuses only if the delivery rate of all replicas together is too low as well. So a hopeless switchover is more often tried, and then refuses writes for 10 s.
+It now refuses only if the delivery rate of all replicas together is too low as well. So a hopeless switchover is more often tried, and then cancelled after about 1 s ([F245](bug-f245-switchover-that-cannot-finish.md)).
 
 ## Measured with the link probe
 

@@ -26,6 +26,8 @@ type LeaderStatus struct {
 	AwaitedHolders NodeSet `json:"awaited_holders,omitempty"`
 	// CopyTargets holds those of each Awaited that are running, and must store the fence's orphan log.
 	CopyTargets map[uint64]NodeSet `json:"copy_targets,omitempty"`
+	// CancelledSuccessor is the node of this epoch's last cancelled handover. It is empty while another is in progress.
+	CancelledSuccessor string `json:"cancelled_successor,omitempty"`
 }
 
 // ReplicaStatus is one data node's progress, the leader's included.

@@ -19,6 +19,8 @@ const (
 	handoverBackoff = time.Second
 	// maxBacklogDuration bounds for how long a handover to a lagging node refuses writes.
 	maxBacklogDuration = 10 * time.Second
+	// From backlogSampleDuration on, it is cancelled if the rate so far would exceed maxBacklogDuration.
+	backlogSampleDuration = time.Second
 	// A handover to a lagging node begins once that needs at most shortBacklogDuration for its backlog, and waits for
 	// at most backlogTimeout. Gateways hold requests for longer than that and the election.
 	shortBacklogDuration, backlogTimeout = 500 * time.Millisecond, 2 * time.Second
@@ -47,8 +49,17 @@ type handover struct {
 // backlog shrinks, and serves reads.
 type backlogWait struct {
 	successor api.NodeID
-	deadline  host.Time
-	refusal   *api.Error
+	startedAt host.Time
+	// initialBytes is the successor's backlog at startedAt.
+	initialBytes int64
+	refusal      *api.Error
+}
+
+// isTooSlow reports whether the backlog, which is now remainingBytes, shrinks too slowly for maxBacklogDuration.
+func (w *backlogWait) isTooSlow(now host.Time, remainingBytes int64) bool {
+	elapsed := now - w.startedAt
+	return elapsed >= backlogSampleDuration &&
+		float64(w.initialBytes-remainingBytes)*maxBacklogDuration.Seconds() < float64(w.initialBytes)*elapsed.Seconds()
 }
 
 // isSequencing is false in the last stage of a handover, and in both if this node can accept no write.
@@ -95,6 +106,7 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 
 // hasExcessiveBacklog reports whether node needs over maxBacklogDuration even at the delivery rate of all replicas.
 // Its own rate is only its present share of a full link, and rises once writes are refused and peers can feed it.
+// Whether it does rise shows only then; see backlogWait.isTooSlow.
 func (l *leader) hasExcessiveBacklog(node api.NodeID) bool {
 	limit := maxBacklogDuration.Seconds()
 	return !l.replicas.GetLive().Contains(node) && l.replicas.EstimateBacklogSeconds(node) > limit &&
@@ -107,7 +119,7 @@ func (l *leader) hasShortBacklog(node api.NodeID) bool {
 
 func (l *leader) beginBacklogWait(now host.Time, successor api.NodeID) {
 	l.placement.backlogWait = &backlogWait{
-		successor: successor, deadline: now + maxBacklogDuration,
+		successor: successor, startedAt: now, initialBytes: l.replicas.GetBacklogBytes(successor),
 		refusal: api.NewOverloadError("a handover waits until node %q has received its backlog",
 			l.engine.view.State.GetNodeName(successor)),
 	}
@@ -119,9 +131,11 @@ func (l *leader) advanceBacklogWait(now host.Time) {
 	case wait == nil:
 		return
 	case l.handover != nil:
-	case now >= wait.deadline || !l.replicas.IsReachable(now, wait.successor):
+	case now >= wait.startedAt+maxBacklogDuration || !l.replicas.IsReachable(now, wait.successor),
+		!l.hasShortBacklog(wait.successor) && wait.isTooSlow(now, l.replicas.GetBacklogBytes(wait.successor)):
+		l.placement.cancelledSuccessor = l.engine.view.State.GetNodeName(wait.successor)
 		l.engine.host.Logger().Warn("cancelled the handover: the successor has not received its backlog",
-			"successor", l.engine.view.State.GetNodeName(wait.successor))
+			"successor", l.placement.cancelledSuccessor)
 	case l.hasShortBacklog(wait.successor) && l.grants.AreCoveredBy(l.selectSuccessors(now)):
 		l.beginHandover(now, wait.successor)
 		l.handover.backlogDeadline = now + backlogTimeout

@@ -40,6 +40,8 @@ type placement struct {
 	fasterStores api.NodeSet
 	// backlogWait is nil unless a handover waits for a lagging successor.
 	backlogWait *backlogWait
+	// cancelledSuccessor is api.LeaderStatus.CancelledSuccessor.
+	cancelledSuccessor string
 }
 
 func (l *leader) compareStorePressures(now host.Time) {

@@ -37,6 +37,9 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 		return nil
 	}
 	now, state := e.host.Now(), e.view.State
+	if l.placement.backlogWait == nil && l.handover == nil {
+		status.CancelledSuccessor = l.placement.cancelledSuccessor
+	}
 	status.Events = slices.Clone(l.reports.events)
 	status.Awaited, status.CopyTargets = map[uint64]api.NodeSet{}, map[uint64]api.NodeSet{}
 	for i := range state.Fences {
@@ -120,6 +123,7 @@ func (l *leader) administer(caller commit.Caller, request *api.Request) *api.Err
 		if err := l.beginSwitchover(string(request.Key)); err != nil {
 			return err
 		}
+		l.reports.encodedUntil = 0 // The cached status may name an earlier switchover's CancelledSuccessor.
 		caller.Respond()
 		return nil
 	}

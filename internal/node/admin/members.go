@@ -85,10 +85,15 @@ func (c *call) switchLeader(node api.NodeChange) (api.Leadership, error) {
 	var after api.LeaderStatus
 	if !c.waitUntil(switchoverTimeout, switchoverPollInterval, func() bool {
 		after, _ = c.fetchLeaderStatus(leaderApplyTimeout)
-		return after.Epoch > before.Epoch
+		return after.Epoch > before.Epoch || (after.Epoch == before.Epoch && after.CancelledSuccessor == node.Name)
 	}) {
 		return api.Leadership{}, api.Errorf(api.CodeUnknown, "the handover began, but no new leader answered within %v",
 			switchoverTimeout)
+	}
+	if after.Epoch == before.Epoch {
+		return api.Leadership{}, api.Errorf(api.CodeRefused,
+			"the handover was cancelled: node %q receives its backlog too slowly; reduce the writes, and try again",
+			node.Name)
 	}
 	leadership := getLeadership(&after)
 	if leadership.Leader != node.Name {

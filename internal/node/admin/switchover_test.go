@@ -39,3 +39,16 @@ func TestSwitchoverIsRefusedOnlyByTheLeader(t *testing.T) {
 		require.Regexp(t, expected, err)
 	}
 }
+
+// cancellingCluster stays in epoch 1, whose leader has cancelled a handover to a2.
+type cancellingCluster struct{ *mockCluster }
+
+func (cancellingCluster) Execute(context.Context, *api.Request) (api.Response, error) {
+	return api.Response{Value: metadata.EncodeJSON(api.LeaderStatus{Epoch: 1, CancelledSuccessor: "a2"})}, nil
+}
+
+func TestCancelledSwitchoverIsRefused(t *testing.T) {
+	handler := admin.New(cancellingCluster{newMockCluster(t)}, slog.New(slog.DiscardHandler))
+	_, err := handler.Handle(t.Context(), "", api.AdminSwitchover, []byte(`{"name": "a2", "confirm": true}`))
+	require.ErrorContains(t, err, "REFUSED the handover was cancelled")
+}

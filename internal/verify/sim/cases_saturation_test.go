@@ -167,3 +167,17 @@ func TestSwitchoverIsRefusedForAnExcessiveBacklog(t *testing.T) {
 	s.requireError(api.CodeRefused, switchover)
 	require.ErrorContains(t, switchover.Response.Error, `node "a3" needs over 10s for its backlog`)
 }
+
+// The delivery rate of all replicas has admitted the switchover, but the successor's own link is slower.
+func TestSwitchoverIsCancelledOnceTheBacklogShrinksTooSlowly(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		s := startLongSwitchover(t)
+		s.network.limitBandwidth(s.findNode("a3"), 0.2*writeRate)
+		getCancelled := func() string { return s.findLeader().process.engine.GetLeaderStatus().CancelledSuccessor }
+		require.Empty(t, getCancelled())
+		s.runFor(1100 * time.Millisecond)
+		s.requireSuccess(s.startCall("a1", newWrite("async", newPut("sailings", "k", "2"))))
+		require.Equal(t, "a3", getCancelled())
+		require.EqualValues(t, 1, s.state.Epoch)
+	})
+}
