@@ -10,8 +10,12 @@ const (
 	targetBatchDelay  = 100 * time.Millisecond
 	initialBatchBytes = 16 << 10
 	minBatchBytes     = 4 << 10
-	// maxBatchPause applies to a batch that has waited through an outage, during which it occupied no link.
+	// maxBatchPause applies to a batch that has waited through an outage, during which it occupied no link. Large rows
+	// delay every batch, so a pause may also be twice the previous one.
 	maxBatchPause = 5 * targetBatchDelay
+	// singleRowRoundCount is how often one large row stands for both the delayed and the smallest batch, between two
+	// batches of two rows. Those tell the links from the path, but delay the clients twice as long.
+	singleRowRoundCount = 31
 )
 
 // BatchSizer fits the batches of a background job that writes to the log, one batch at a time, to links of any
@@ -22,7 +26,10 @@ type BatchSizer struct {
 	limitBytes   int
 	baseDuration time.Duration
 	// delayed is the last batch if the next one must measure baseDuration again, and otherwise zero.
-	delayed batch
+	delayed   batch
+	lastPause time.Duration
+	// remainingRoundCount counts down from singleRowRoundCount.
+	remainingRoundCount int
 }
 
 type batch struct {
@@ -36,19 +43,25 @@ func (s *BatchSizer) GetLimit() int { return cmp.Or(s.limitBytes, initialBatchBy
 // RecordBatch takes the size of a batch, and the duration until a majority had it. The returned pause leaves the links
 // to the clients for as long as the batch has occupied them.
 func (s *BatchSizer) RecordBatch(byteCount int, duration time.Duration) (pause time.Duration) {
+	s.lastPause = min(s.measureDelay(byteCount, duration), max(maxBatchPause, 2*s.lastPause))
+	return s.lastPause
+}
+
+// measureDelay sets the next limit, and returns the batch's time on the links, or 0 if that needs no pause.
+func (s *BatchSizer) measureDelay(byteCount int, duration time.Duration) time.Duration {
 	if s.delayed.duration != 0 {
-		return min(s.measureBase(batch{byteCount, duration}), maxBatchPause)
+		return s.measureBase(batch{byteCount, duration})
 	}
 	if s.baseDuration == 0 || duration < s.baseDuration {
 		s.baseDuration = max(duration, 1)
 	}
 	delay := duration - s.baseDuration
 	if delay <= targetBatchDelay/2 {
-		s.limitBytes = computeLimit(byteCount, delay)
+		s.limitBytes, s.remainingRoundCount = computeLimit(byteCount, delay), 0
 		return 0
 	}
 	s.delayed, s.limitBytes = batch{byteCount, duration}, minBatchBytes
-	return min(delay, maxBatchPause)
+	return delay
 }
 
 // measureBase compares the delayed batch with the smallest one, and returns the latter's own time on the links. That
@@ -60,8 +73,12 @@ func (s *BatchSizer) measureBase(smallest batch) (delay time.Duration) {
 	case extraBytes > smallest.byteCount/2:
 		extraDuration := max(delayed.duration-smallest.duration, 0)
 		delay = min(extraDuration*time.Duration(smallest.byteCount)/time.Duration(extraBytes), smallest.duration)
+		s.remainingRoundCount = singleRowRoundCount
 	case smallest.byteCount > initialBatchBytes:
-		s.limitBytes = 2 * smallest.byteCount // Two batches of one size do not tell the links from the path.
+		// Two batches of one size do not tell the links from the path.
+		if s.remainingRoundCount--; s.remainingRoundCount < 0 {
+			s.limitBytes, s.remainingRoundCount = 2*smallest.byteCount, singleRowRoundCount
+		}
 		return max(smallest.duration-s.baseDuration, 0)
 	}
 	s.baseDuration = max(smallest.duration-delay, 1)

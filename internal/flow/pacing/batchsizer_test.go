@@ -30,6 +30,23 @@ func TestLargeRowsTakeHalfOfALinkAndKeepUpWithALongerPath(t *testing.T) {
 	require.Equal(t, 20, maxRowCount)
 }
 
+func TestRowsThatOutlastTheFirstPauseTakeHalfOfALink(t *testing.T) {
+	share, _ := runLargeRows(new(BatchSizer), time.Millisecond, time.Second)
+	require.Less(t, share, 0.55)
+}
+
+func TestLargeRowsAreRarelyBatchedInPairs(t *testing.T) {
+	const rowBytes = 400_000
+	var sizer BatchSizer
+	pairCount := 0
+	for range 100 {
+		rowCount := (sizer.GetLimit() + rowBytes - 1) / rowBytes
+		sizer.RecordBatch(rowCount*rowBytes, time.Duration(rowCount)*400*time.Millisecond)
+		pairCount += rowCount - 1
+	}
+	require.LessOrEqual(t, pairCount, 2)
+}
+
 func TestBatchSizeFollowsTheBandwidthAtAnyRoundTrip(t *testing.T) {
 	var sizer BatchSizer
 	for _, roundTripMillis := range []time.Duration{1, 300, 1, 100, 1000, 1} {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +49,23 @@ func TestMassExpiryOnSlowLinksEndsAndLeavesWritesWorking(t *testing.T) {
 	s.requireWritesUntil(time.Minute, func() bool {
 		return s.now > expiredAt && s.getLeaderStatus().ExpiryBacklogSeconds == 0
 	})
+}
+
+// This expected failure asserts the remainder in journal/bug-f199-expiry-of-large-rows.md. Correct: every write succeeds.
+func TestKnownBugF199DeleteOfOneVeryLargeRowRefusesWrites(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.output = nil
+	value := make([]byte, slowLinkRate/2) // Two copies take the leader's link one second.
+	for i := range value {
+		value[i] = byte(s.random.IntN(256))
+	}
+	put := newPut("sailings", "k", string(value))
+	put.TTLSeconds = 1
+	s.commitWrite("majority", put)
+	s.network.coalescesMessages = true
+	s.network.limitUplink(s.findLeader(), slowLinkRate)
+	writes := s.runWrites("a3", "majority", 4*time.Second)
+	require.True(t, slices.ContainsFunc(writes, func(write *call) bool { return write.hasError(api.CodeRefused) }))
 }
 
 func TestReportOfLostWritesOnSlowLinksEndsAndLeavesWritesWorking(t *testing.T) {
