@@ -8,7 +8,12 @@
 
 **Fix.** The sizes and durations of the delayed and the smallest batch give the link's rate, and the base excludes the smallest one's own transfer. If both were one large row, a batch of two follows.
 
-**Still open.** In one run each, no write failed with 200 KB, but 9% did with 400 KB. Two such rows take that link 800 ms, and the pause is at most 500 ms ([F163](bug-f163-expiry-pauses-after-outage.md)).
+**Rows of 400 KB.** Two such rows take that link 800 ms. Every fourth batch held two, and the pause was at most 500 ms ([F163](bug-f163-expiry-pauses-after-outage.md)).
+Now about every 64th does, and a pause may be twice the previous one, since an outage delays only one batch. Of 2,100 writes, 7 and 9 failed in two runs, against 61 in both runs before.
+
+**Cost.** If the path becomes longer while large rows expire, that is noticed up to 64 batches later.
+
+**Still open.** The rare batch of two rows still refuses some writes. So does a single row that takes the link 500 ms or more, since the replicas then lag by that much.
 A delete carries its row's value for the change feed, so it cannot be smaller than the row.
 
-**Tests.** `TestLargeRowsTakeHalfOfALinkAndKeepUpWithALongerPath`. The expected failure is `TestKnownBugF199…` in `internal/flow/pacing`.
+**Tests.** `batchsizer_test.go` in `internal/flow/pacing`. The expected failure is `TestKnownBugF199ExpiryOfVeryLargeRowsRefusesWrites` in the simulator.

@@ -56,6 +56,7 @@ func (e *Engine) acceptBatch(from api.NodeID, batch *queuedBatch) {
 		e.host.Send(from, host.ChannelReply, forward.EncodeReplies(&reset))
 		return
 	}
+	l.progress.CountRequestBytes(from, batch.bytes)
 	l.recordArrival(from, &batch.RequestBatch)
 	if batch.HasServedInteractive {
 		l.interactiveUntil = now + interactiveTimeout

@@ -8,6 +8,9 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
+// maxPeerCopyCount bounds the copies of the log that a peer sends while hasTooFewPeers.
+const maxPeerCopyCount = 2
+
 // chooseSource fills the fields of directive that say who feeds node.
 func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Directive) {
 	r := &p.replicas[node]
@@ -76,6 +79,7 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID, feeds *fe
 	if r.isCatchingUp && !r.Rebuilding {
 		current = r.directedSource
 	}
+	busyGateways, lacksPeers := p.selectBusyGateways(), hasTooFewPeers(feeds, leader, live.Without(leader).Count())
 	computeScore := func(candidate api.NodeID) uint64 {
 		// In descending weight. A checkpoint takes too long to come from the leader while any peer has one from which
 		// the log continues. Each feed takes more than the live rate from a source's link, so several on one source
@@ -86,10 +90,16 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID, feeds *fe
 		isSpare, isSlow := r.feed.isStarved && feeds[candidate] == 0, r.feed.slowSources.Contains(candidate)
 		// Further tries take ever longer, and slow peers may all have the same limit.
 		isFallback := candidate == leader && r.feed.slowSources.Count() > 1
+		copyCount := feeds[candidate]
+		if busyGateways.Contains(candidate) {
+			copyCount++
+		}
+		isOverloaded := lacksPeers && copyCount >= maxPeerCopyCount && !mayHoldPartialCopy
 		flags := encodeFlags(
 			retainsNextEntry, hasUsableCheckpoint, isSpare, !isSlow, isSpare && !isSlow && candidate == current,
-			isFallback && !isSlow, live.Contains(candidate), candidate != leader, mayHoldPartialCopy,
-			feeds[candidate] == 0, feeds[candidate] <= 1, candidate == current,
+			isFallback && !isSlow, live.Contains(candidate), !isOverloaded || candidate == leader,
+			candidate != leader, mayHoldPartialCopy,
+			copyCount == 0, copyCount <= 1, candidate == current,
 			p.replicas[candidate].member.Group == r.member.Group,
 		)
 		// Among equals, the store with the least backlog has the most disk time to spare.
@@ -109,6 +119,17 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID, feeds *fe
 		}
 	}
 	return best
+}
+
+// hasTooFewPeers reports whether the replicas that catch up from leader outnumber its peerCount live peers, or would with
+// maxPeerCopyCount on each peer. They are then its main cohort, which relays feed at the cost of one copy. feeds omits
+// one replica, which counts too.
+func hasTooFewPeers(feeds *feedCounts, leader api.NodeID, peerCount int) bool {
+	laggingCount := 1
+	for _, feedCount := range feeds {
+		laggingCount += int(feedCount)
+	}
+	return max(laggingCount-maxPeerCopyCount*peerCount, int(feeds[leader])+1) > peerCount
 }
 
 // isFedBy reports whether the directed sources lead from node to source. They form no cycle, in which no replica would

@@ -224,11 +224,9 @@ func (f *fanOut) sendChunk(now host.Time, cohort api.NodeSet, frames []logentry.
 		target.relayedIndex = shard.LastIndex
 		target.announceAt = now + hopDelay
 	}
-	if delay := f.estimateQueueDelay(timely); delay > minBacklogDelay {
-		chunk.copiesDueAt = now + delay*time.Duration(cohort.Count())/time.Duration(shard.DataCount)
-	}
 	f.chunks.PushBack(chunk)
 	f.chunkBytes += shard.ByteCount
+	f.allowForCopies(now, cohort, timely)
 }
 
 func (f *fanOut) newShard(frames []logentry.Frame, dataCount int) Shard {

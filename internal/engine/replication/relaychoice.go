@@ -80,7 +80,10 @@ func (f *fanOut) selectCandidates(now host.Time, timely api.NodeSet) api.NodeSet
 		}
 	}
 	if 2*candidates.Count() < timely.Count() {
-		return timely
+		candidates = timely
+	}
+	if others := candidates &^ f.progress.selectBusyGateways(); others.Count() >= stripeWidth {
+		return others
 	}
 	return candidates
 }

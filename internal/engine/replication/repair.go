@@ -23,11 +23,12 @@ type relayedChunk struct {
 	recipients, relays api.NodeSet
 	// dueAt is when the bytes that were in flight at sentAt should have arrived.
 	sentAt, dueAt host.Time
-	// copiesDueAt is when a relay should have sent each recipient its share of those bytes and of the chunk. It is 0
-	// without a backlog, since the links then have capacity for a needless repair.
-	copiesDueAt host.Time
-	// repaired have been sent the whole chunk directly. forwardedAt is when the last of them was asked to forward it.
+	// copyDuration is how long a relay may take to send every recipient the bytes in flight. It is 0 without a backlog,
+	// since the links then have capacity for a needless repair.
+	copyDuration time.Duration
+	// repaired have been sent the whole chunk directly. forwarder is the last that was asked to forward it, at forwardedAt.
 	repaired    api.NodeSet
+	forwarder   api.NodeID
 	forwardedAt host.Time
 }
 
@@ -36,6 +37,30 @@ func (c *relayedChunk) getLastIndex() uint64 { return c.frames[len(c.frames)-1].
 // isLostWith reports whether the chunk cannot be decoded without the shards of the failed relays.
 func (c *relayedChunk) isLostWith(failed api.NodeSet) bool {
 	return (c.relays &^ failed).Count() < max(c.relays.Count()-1, 1)
+}
+
+// isInTransit reports whether the nodes that forward the chunk may still be sending their copies. failed holds the relays
+// whose shards are missing.
+func (c *relayedChunk) isInTransit(now host.Time, failed, running api.NodeSet) bool {
+	if c.forwardedAt != 0 && now-c.forwardedAt < c.copyDuration && running.Contains(c.forwarder) {
+		return true
+	}
+	dataCount := time.Duration(max(c.relays.Count()-1, 1))
+	return now-c.sentAt < c.copyDuration/dataCount && !c.isLostWith(failed&^running)
+}
+
+// allowForCopies sets the copyDuration of the chunks that were just sent to cohort. The first ones of a burst precede
+// the backlog that they are part of.
+func (f *fanOut) allowForCopies(now host.Time, cohort, timely api.NodeSet) {
+	delay := f.estimateQueueDelay(timely)
+	if delay <= minBacklogDelay {
+		return
+	}
+	for offset := f.chunks.Len() - 1; offset >= 0 && now-f.chunks.At(offset).sentAt <= hopDelay; offset-- {
+		if chunk := f.chunks.At(offset); chunk.recipients == cohort {
+			chunk.copyDuration = max(chunk.copyDuration, delay*time.Duration(cohort.Count()))
+		}
+	}
 }
 
 func (f *fanOut) selectLacking(chunk *relayedChunk) (lacking api.NodeSet) {
@@ -91,7 +116,8 @@ func (f *fanOut) repair(now host.Time, target *subscriber, request *RepairReques
 		return // The shards may still be in a queue, which a repair would lengthen.
 	}
 	failed := (missing.relays &^ request.Senders).Without(target.node)
-	if now < missing.copiesDueAt && !missing.isLostWith(failed&^f.selectRunning(now)) {
+	running := f.selectRunning(now)
+	if missing.isInTransit(now, failed, running) {
 		return // A repair would cost the leader's link and another relay's as much as the copies that are in transit.
 	}
 	f.reachability[target.node].recordMissed(failed, missing.sentAt)
@@ -110,7 +136,7 @@ func (f *fanOut) repair(now host.Time, target *subscriber, request *RepairReques
 		chunk := f.chunks.At(offset)
 		isPending := chunk.recipients.Contains(target.node) && chunk.repaired == 0
 		isLost := chunk.isLostWith(silent) || (now >= chunk.dueAt && chunk.isLostWith(failed))
-		if chunk == missing || (isTimely && isPending && isLost) {
+		if chunk == missing || (isTimely && isPending && isLost && !chunk.isInTransit(now, failed, running)) {
 			f.resendChunk(now, chunk, target.node, isTimely)
 		}
 	}
@@ -131,7 +157,7 @@ func (f *fanOut) resendChunk(now host.Time, chunk *relayedChunk, node api.NodeID
 	chunk.repaired = chunk.repaired.With(node)
 	if shouldForward {
 		shard.Recipients = f.selectLacking(chunk) &^ chunk.repaired
-		chunk.forwardedAt = now
+		chunk.forwarder, chunk.forwardedAt = node, now
 	}
 	f.log.host.Send(node, host.ChannelReplication, shard.encodeHeader(f.epoch), joinFrames(chunk.frames))
 }

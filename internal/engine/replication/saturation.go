@@ -22,6 +22,9 @@ type throughputMeter struct {
 	Throughput
 	deliveredBytes int64
 	start          transferSample
+	// requestBytes counts what each node's gateway has sent since start. requestRates is sampled like AppendRate.
+	requestBytes [api.MaxMembers]int
+	requestRates [api.MaxMembers]float64
 }
 
 func (m *throughputMeter) update(now host.Time, appendedBytes int64) {
@@ -31,7 +34,11 @@ func (m *throughputMeter) update(now host.Time, appendedBytes int64) {
 	if seconds := (now - m.start.at).Seconds(); m.start.at != 0 {
 		m.AppendRate = max(m.AppendRate/2, float64(appendedBytes-m.start.appendedBytes)/seconds)
 		m.DeliveryRate = max(m.DeliveryRate/2, float64(m.deliveredBytes-m.start.receivedBytes)/seconds)
+		for node, byteCount := range m.requestBytes {
+			m.requestRates[node] = max(m.requestRates[node]/2, float64(byteCount)/seconds)
+		}
 	}
+	clear(m.requestBytes[:])
 	m.start = transferSample{at: now, appendedBytes: appendedBytes, receivedBytes: m.deliveredBytes}
 }
 
@@ -41,6 +48,25 @@ func (p *Progress) countDelivery(r *replica, session Session, confirm *Confirm) 
 	if isFedByLeader && session.Run == r.session.Run && confirm.ReceivedBytes > r.ReceivedBytes {
 		p.throughput.deliveredBytes += int64(confirm.ReceivedBytes - r.ReceivedBytes)
 	}
+}
+
+// CountRequestBytes records a message of requests. from may be a router.
+func (p *Progress) CountRequestBytes(from api.NodeID, byteCount int) {
+	if int(from) < api.MaxMembers {
+		p.throughput.requestBytes[from] += byteCount
+	}
+}
+
+// selectBusyGateways returns the replicas whose clients' requests take about as much of their uplink as a copy of the
+// log would.
+func (p *Progress) selectBusyGateways() (nodes api.NodeSet) {
+	minRate := max(p.throughput.AppendRate, p.log.options.MinRelayedRate) / 2
+	for node := range p.nodes.Without(p.state.Leader).All() {
+		if p.throughput.requestRates[node] > minRate {
+			nodes = nodes.With(node)
+		}
+	}
+	return nodes
 }
 
 // GetThroughput returns the rates of the last seconds.

@@ -52,19 +52,22 @@ func TestMassExpiryOnSlowLinksEndsAndLeavesWritesWorking(t *testing.T) {
 }
 
 // This expected failure asserts the remainder in journal/bug-f199-expiry-of-large-rows.md. Correct: every write succeeds.
-func TestKnownBugF199DeleteOfOneVeryLargeRowRefusesWrites(t *testing.T) {
+func TestKnownBugF199ExpiryOfVeryLargeRowsRefusesWrites(t *testing.T) {
 	s := newScenario(t, threeNodes)
 	s.output = nil
 	value := make([]byte, slowLinkRate/2) // Two copies take the leader's link one second.
 	for i := range value {
 		value[i] = byte(s.random.IntN(256))
 	}
-	put := newPut("sailings", "k", string(value))
-	put.TTLSeconds = 1
-	s.commitWrite("majority", put)
+	for index := range 4 {
+		put := newPut("sailings", fmt.Sprint(index), string(value))
+		put.TTLSeconds = 1
+		s.commitWrite("majority", put)
+	}
 	s.network.coalescesMessages = true
 	s.network.limitUplink(s.findLeader(), slowLinkRate)
-	writes := s.runWrites("a3", "majority", 4*time.Second)
+	writes := s.runWrites("a3", "majority", 8*time.Second)
+	s.runFor(5 * time.Second)
 	require.True(t, slices.ContainsFunc(writes, func(write *call) bool { return write.hasError(api.CodeRefused) }))
 }
 

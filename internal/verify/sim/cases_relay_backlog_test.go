@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/host"
 )
 
 // maxNeedlessRepairCount bounds the repairs of a backlog during which no relay fails.
@@ -40,8 +41,59 @@ func TestBacklogAtRunningRelaysCausesFewRepairs(t *testing.T) {
 	})
 }
 
-// This expected failure asserts the wrong behaviour in journal/bug-f211-repairs-of-shards-in-transit.md.
-// Correct: the burst, which is about 13 frames, causes hardly any repair.
-func TestKnownBugF211SuddenBurstIsRepairedAlthoughNoRelayFails(t *testing.T) {
-	require.Greater(t, countRepairsOfBurst(t, 80, 0), 5)
+// The burst is about 13 frames. The first ones are sent before there is a backlog.
+func TestSuddenBurstCausesHardlyAnyRepair(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		require.LessOrEqual(t, countRepairsOfBurst(t, 80, 0), 5)
+	})
+}
+
+// countBytesBySender returns what each node will have sent on host.ChannelReplication, by name.
+func (s *loadScenario) countBytesBySender() map[string]int {
+	sentBytes := map[string]int{}
+	nodes := s.listMembers((*node).isDataNode)
+	s.dropMessages(matchChannels(func(m *message) bool {
+		for _, n := range nodes {
+			if n.process == m.sender {
+				sentBytes[n.name] += len(m.payload)
+			}
+		}
+		return false
+	}, host.ChannelReplication))
+	return sentBytes
+}
+
+func TestNodeOfABusyGatewayIsNoRelay(t *testing.T) {
+	config := newLoadConfig(threeByThree)
+	config.engine.Replication.FanOut = replication.FanOutStripe
+	s := startLoadScenario(t, config, "a2", "majority")
+	s.runFor(2500 * time.Millisecond)
+	sentBytes := s.countBytesBySender()
+	s.runFor(time.Second)
+	require.Less(t, sentBytes["a2"], sentBytes["b2"]/10)
+}
+
+func TestOnlyLivePeerDoesNotFeedAllOtherReplicas(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		s := startLoadScenario(t, newLoadConfig(threeByThree), "a1", "async")
+		s.limitLinks(s.listMembers((*node).isDataNode), 2.5)
+		s.requireConvergence()
+		s.stallLogs("a3,b1,b2,b3,c1,c2,c3", 1500*time.Millisecond)
+		s.runFor(1500 * time.Millisecond)
+		sentBytes := s.countBytesBySender()
+		s.runFor(time.Second)
+		require.Greater(t, float64(sentBytes["a1"]), 1.5*writeRate, "the leader sends only the live stream")
+		s.requireConvergence()
+	})
+}
+
+// This expected failure asserts the wrong behaviour in journal/bug-f252-slow-recovery-from-a-backlog.md.
+// Correct: the links have 1.5 times the write rate to spare, so 3 s of writes drain in little more than 2 s.
+func TestKnownBugF252BacklogOfAGatewayDrainsSlowly(t *testing.T) {
+	s := startLoadScenario(t, newLoadConfig(threeByThree), "a2", "strict", "group_strict", "async", "all")
+	s.limitLinks(s.listMembers((*node).isDataNode), 2.5)
+	s.requireConvergence()
+	s.pauseNodes("a2", 3*time.Second)
+	s.runFor(7 * time.Second)
+	require.NotEmpty(t, s.findDivergence(s.calls[len(s.calls)-int(time.Second/loadInterval):]))
 }
