@@ -109,11 +109,11 @@ func (n *node) refuseClient(connection net.Conn, reason error) {
 		connection = tls.Server(connection, n.clientTLS)
 	}
 	// A failure of any step leaves the client with a closed connection, which it must handle anyway.
+	ctx, cancel := context.WithTimeout(accepted.Context, refusalTimeout)
+	defer cancel()
 	_ = connection.SetDeadline(time.Now().Add(refusalTimeout))
-	input := make([]byte, 4096)
-	count, err := connection.Read(input)
+	reply, isHandshake, err := respserver.RefuseCommand(ctx, connection, reason)
 	isRestarting := (n.isRestart && errors.Is(reason, errStarting)) || errors.Is(reason, errShuttingDown)
-	reply, isHandshake := respserver.RefuseInput(input[:count], reason)
 	if err == nil && (!isRestarting || !isHandshake) {
 		_, _ = connection.Write(reply)
 	}

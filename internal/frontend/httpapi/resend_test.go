@@ -24,6 +24,24 @@ func TestRefusalIsDefiniteOnlyWithoutAClientID(t *testing.T) {
 		assert.Equal(t, http.StatusGatewayTimeout, resend.Code, name)
 		assert.Contains(t, resend.Body.String(), `"id":"r"`, name)
 		large := strings.Replace(withID, `"v"`, `"`+strings.Repeat("v", 2*freeBodyBytes)+`"`, 1)
-		assert.Equal(t, http.StatusGatewayTimeout, sendRequest(t, root, "POST /v1/put", large).Code, name)
+		resend = sendRequest(t, root, "POST /v1/put", large)
+		assert.Equal(t, http.StatusGatewayTimeout, resend.Code, name)
+		assert.Contains(t, resend.Body.String(), `"id":"r"`, name)
+	}
+}
+
+func TestRequestIDIsFoundInABodyOfAnySize(t *testing.T) {
+	long := strings.Repeat(`\"{[`, maxKeptStringBytes)
+	for body, expected := range map[string]string{
+		`{"value": "` + long + `", "id": "a\u0062\\"}`:                     `ab\`,
+		`{"id": "r", "operations": [{"id": "no", "key": "` + long + `"}]}`: "r",
+		`{"operations": [{"id": "no"}], "value": "` + long + `"}`:          "",
+		"\ufeff{\n" + strings.Repeat(" ", 100_000) + `"id": "r"}`:          "r",
+	} {
+		id, isKnown := findRequestID(strings.NewReader(body))
+		assert.True(t, isKnown, "%.40s", body)
+		assert.Equal(t, expected, id, "%.40s", body)
+		_, isKnown = findRequestID(strings.NewReader(body[:len(body)-1]))
+		assert.False(t, isKnown, "%.40s", body)
 	}
 }

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 )
 
@@ -67,21 +67,20 @@ func (e *exchange) requestWithGeneratedID(request api.Request) (any, error) {
 }
 
 // explainEarlyRefusal returns the reply to a request that failed with err before its operation had decoded the body.
-// That may be a resend, unless the body is small enough to read, and has no ID.
+// That may be a resend, unless the body can be read, and has no ID.
 func (e *exchange) explainEarlyRefusal(writer http.ResponseWriter, err *api.Error) *api.Error {
 	if err.Code != api.CodeRefused || !slices.Contains(effectPatterns, e.request.Pattern) {
 		return err
 	}
-	var message struct {
-		ID string `json:"id"`
-	}
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout)) // As in runWithBody.
-	decoder := json.NewDecoder(io.LimitReader(e.request.Body, freeBodyBytes))
-	if decoder.Decode(&message) == nil && message.ID == "" {
+	owner := fairshare.Owner{Address: fairshare.ParseAddress(e.request.RemoteAddr)}
+	body := &pacedBody{e.request.Body, e.request.Context(), owner, &e.handler.bodyTurns, unpacedBytes}
+	id, isKnown := findRequestID(io.LimitReader(body, maxBodyBytes))
+	if isKnown && id == "" {
 		return err
 	}
-	e.requestID = message.ID
-	return err.ExplainToResender([]byte(message.ID))
+	e.requestID = id
+	return err.ExplainToResender([]byte(id))
 }
 
 func convertSince(since *api.Position) api.Position {

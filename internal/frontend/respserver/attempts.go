@@ -1,7 +1,10 @@
 package respserver
 
 import (
+	"context"
 	"errors"
+	"io"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -51,6 +54,40 @@ func explainRejection(arguments [][]byte, cause error) error {
 		}
 	}
 	return cause
+}
+
+// A connection that no Server takes reads beyond refusedInputBytes only in one of largeRefusalSlots, since no input budget
+// covers it.
+const refusedInputBytes = 4 << 10
+
+var largeRefusalSlots = make(chan struct{}, 8)
+
+// RefuseCommand is RefuseInput for the whole first command of source, whose ID may follow a large value. The reads of
+// source must end by the deadline of ctx.
+func RefuseCommand(ctx context.Context, source io.Reader, reason error) (reply []byte, isHandshake bool, err error) {
+	var parser resp.Parser
+	for input := make([]byte, 0, refusedInputBytes); ; {
+		count, err := source.Read(input[len(input):cap(input)])
+		input = input[:len(input)+count]
+		if _, size, parseErr := parser.Parse(input, commandLimits, nil); size > 0 || parseErr != nil {
+			reply, isHandshake = RefuseInput(input, reason)
+			return reply, isHandshake, nil
+		}
+		if err != nil {
+			return nil, false, err
+		}
+		if len(input) == refusedInputBytes && cap(input) == refusedInputBytes {
+			select {
+			case largeRefusalSlots <- struct{}{}:
+				defer func() { <-largeRefusalSlots }()
+			case <-ctx.Done():
+				return nil, false, ctx.Err()
+			}
+		}
+		if len(input) == cap(input) {
+			input = slices.Grow(input, len(input))
+		}
+	}
 }
 
 // RefuseInput returns the reply to the first command of a connection that no Server takes, and whether that command

@@ -1,7 +1,9 @@
 package respserver_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -52,6 +54,19 @@ func TestRefusalBeforeTheGatewayDeniesNoResend(t *testing.T) {
 	require.Regexp(t, "^-REFUSED ", client.readReply())
 	reply, _ := respserver.RefuseInput([]byte("*6\r\n$3\r\nPUT\r\n"), errors.New("the node is starting"))
 	require.Regexp(t, "^-UNKNOWN ", string(reply), "the rest of the command may hold an ID")
+}
+
+func TestRefusalWithoutAServerNamesTheIDAfterALargeValue(t *testing.T) {
+	for suffix, expected := range map[string]string{" ID r": "^-UNKNOWN id=r ", "": "^-REFUSED "} {
+		command := resp.AppendCommand(nil, strings.Fields("PUT t k "+strings.Repeat("v", 200_000)+suffix)...)
+		for range 20 { // That exceeds the number of slots.
+			reply, _, err := respserver.RefuseCommand(t.Context(), bytes.NewReader(command), errors.New("starting"))
+			require.NoError(t, err)
+			require.Regexp(t, expected, string(reply))
+			_, _, err = respserver.RefuseCommand(t.Context(), bytes.NewReader(command[:100_000]), errors.New("starting"))
+			require.ErrorIs(t, err, io.EOF)
+		}
+	}
 }
 
 func TestRestartedNodeDeniesNoWriteOfItsLastProcess(t *testing.T) {
