@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -130,6 +131,10 @@ func (s *watchSet) waitForPage(ctx context.Context, w *watch, request api.Change
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	w.consumerCount--
+	if failure, _ := errors.AsType[*api.Error](w.err); failure != nil && failure.Code == api.CodeErr &&
+		w.idleThrough.Less(request.After) {
+		return api.ChangesPage{Next: request.After}, nil // The error is of an earlier cursor, perhaps of a dropped table.
+	}
 	if request.After.Less(w.idleThrough) {
 		request.After = w.idleThrough
 	}
