@@ -7,16 +7,16 @@ If the new node had led, its `ASYNC` writes stayed behind a fence although its d
 
 **Cause.** The removed node saw its name with a later incarnation, took that for a failed disk check, and rejoined. Since F185, nodes with an outdated file dial its address first.
 
-**Fix.** A member's replicated address never changes. So before any repair, a node asks its peers for the membership, and exits as removed if its name now has an address that is neither its disk's nor its file's.
-Its files stay as they are, so the next start ends in the same way.
+**Fix.** A member's replicated address never changes, and the data directory's origin now records it. A node exits as removed once a later membership gives its name an address that is neither that one nor its file's.
+The first fix asked the peers before a repair instead, which left [F250](bug-f250-damaged-removed-machine.md).
 
 | Rejected option | Against |
 |---|---|
 | Dial the replicated address first | The removed machine would still get the links while the member is down |
 | Refuse every join from an address other than the replicated one | A member whose address was changed in the files could no longer repair its disk |
 
-A removed machine that starts with an empty disk and its old file has the state of such a member, and still joins. The manual says to disable its service before deleting its data.
+A removed machine that starts with an empty disk and its old file has the state of such a member, and still joins, as does one whose name was added again at the same address. The manual says to disable its service before deleting its data.
 
-**Cost.** A repair starts up to 1 s later while a peer is silent.
+**Cost.** One write of the origin at the first start of this release. 0.3.0 ignores the field.
 
 **Test.** `TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName` in `internal/node`.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,7 @@ import (
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/datadir"
 )
 
 func (n *testNode) getDefinition() client.Node {
@@ -87,6 +89,11 @@ func TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName(t *testing.T) {
 	stopNodes(added) // The other nodes now dial the removed machine first.
 	startNodes(removed)
 	require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
+	truncateFiles(t, filepath.Join(datadir.GetControlPath(removed.options.DataDirectory), "*"), 10)
+	for range 2 { // The first start sets the control records aside.
+		startNodes(removed)
+		require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
+	}
 	startNodes(added)
 	added.waitForMetric("quorate_ready", 1)
 	require.Less(t, added.getMetric(`quorate_events_total{event="incarnation_started"}`), 1.0)

@@ -1,12 +1,13 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"maps"
 
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
 // A member's replicated address never changes. If the configuration with which this process started has another, either
@@ -34,29 +35,40 @@ func (n *node) getFallbackAddress(name, replicatedAddress string) string {
 	return replicatedAddress
 }
 
-// checkNameReuse returns control.ErrRemoved if this node's name has been removed since the membership start, and added
-// again on another machine. A repair would make this node join in place of that member.
-func (n *node) checkNameReuse(ctx context.Context, start metadata.Membership) error {
-	self := start.FindMember(n.self.Name)
-	if self == nil {
-		return nil
+// recordAddress returns the origin's address. It first stores this node's in membership, if the origin has none, or if
+// the name was added again at the configured one.
+func (n *node) recordAddress(membership *metadata.Membership) (datadir.MemberAddress, error) {
+	origin, err := n.directory.ReadOrigin()
+	member, recorded := membership.FindMember(n.self.Name), origin.Address.PeerAddress
+	if err != nil || member == nil || origin.ClusterID == "" || member.PeerAddress == recorded ||
+		(recorded != "" && member.PeerAddress != n.self.PeerAddress) {
+		return origin.Address, err
 	}
-	memberships := []*metadata.Membership{n.discovery.membership.Load()}
-	for result := range n.probePeers(ctx) {
-		memberships = append(memberships, result.Membership)
+	origin.Address = datadir.MemberAddress{PeerAddress: member.PeerAddress, MembershipVersion: membership.Version}
+	if err = n.directory.WriteOrigin(origin); diskio.IsOutOfSpace(err) {
+		err = nil // The next start tries again.
 	}
-	latest := &start
-	for _, other := range memberships {
-		if other != nil && other.ClusterID == latest.ClusterID && other.Version > latest.Version {
-			latest = other
-		}
-	}
-	member := latest.FindMember(n.self.Name)
-	if member == nil || member.PeerAddress == n.self.PeerAddress || member.PeerAddress == self.PeerAddress {
+	return origin.Address, err
+}
+
+// checkNameReuse returns control.ErrRemoved if membership has given this node's name to another machine. The node would
+// otherwise join in place of that member.
+func (i *instance) checkNameReuse(membership *metadata.Membership) error {
+	self, own := i.node.self, i.address
+	member := membership.FindMember(self.Name)
+	if member == nil || own.PeerAddress == "" || membership.Version <= own.MembershipVersion ||
+		member.PeerAddress == own.PeerAddress || member.PeerAddress == self.PeerAddress {
 		return nil
 	}
 	return fmt.Errorf("%w: node %q has been removed from cluster %s, and its name now belongs to the node at %s",
-		control.ErrRemoved, member.Name, latest.ClusterID, member.PeerAddress)
+		control.ErrRemoved, member.Name, membership.ClusterID, member.PeerAddress)
+}
+
+func (i *instance) observeMembership(membership metadata.Membership) {
+	if err := i.checkNameReuse(&membership); err != nil {
+		i.fail(err)
+	}
+	i.node.setMembership(membership)
 }
 
 func (n *node) newCaller() caller {

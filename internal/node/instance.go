@@ -53,8 +53,8 @@ type instance struct {
 	handler     http.Handler
 	// hasControl says that the instance has started from control records, and not as a new incarnation.
 	hasControl bool
-	// startMembership is that of the control state with which it has started, or else the one that it joins.
-	startMembership metadata.Membership
+	// address is datadir.Origin.Address.
+	address datadir.MemberAddress
 	// startedEmpty says that it has started without control records, log entries or a lineage.
 	startedEmpty      bool
 	foreignLogLimiter rate.Sometimes
@@ -88,10 +88,9 @@ func (i *instance) run(ctx context.Context) error {
 	}
 	n.discovery.isJoining.Store(info == nil)
 	n.setMembership(*membership)
-	i.hasControl, i.startMembership = info != nil, *membership
+	i.hasControl = info != nil
 	var laterMembership *metadata.Membership
 	if info != nil && info.State != nil {
-		i.startMembership = info.State.GetMembership()
 		if laterMembership = n.findLaterMembership(ctx, info.State); ctx.Err() != nil {
 			return nil
 		}
@@ -169,6 +168,12 @@ func (i *instance) createMachines(disk control.Disk, membership *metadata.Member
 	if err != nil {
 		return err
 	}
+	if i.address, err = n.recordAddress(membership); err != nil {
+		return err
+	}
+	if err := i.checkNameReuse(membership); err != nil {
+		return err
+	}
 	if i.controlLoop, err = i.createLoop("control"); err != nil {
 		return err
 	}
@@ -176,7 +181,7 @@ func (i *instance) createMachines(disk control.Disk, membership *metadata.Member
 	config := control.Config{
 		Disk: disk, Name: n.self.Name, Join: membership, Options: n.options.Control,
 		Seed:   rand.Uint64(),
-		OnView: i.publishView, OnMembership: n.setMembership, OnAwaited: i.publishWait,
+		OnView: i.publishView, OnMembership: i.observeMembership, OnAwaited: i.publishWait,
 		ReadCPUTimes:   new(cpuReader).readCPUTimes,
 		OnDiskRejected: func(reason error) { i.fail(fmt.Errorf("%w: %w", errDiskRejected, reason)) },
 	}

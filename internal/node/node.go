@@ -109,9 +109,6 @@ func (n *node) runInstances(ctx context.Context) error {
 		if !needsRepair(err) {
 			return cmp.Or(err, closeErr)
 		}
-		if err := n.checkNameReuse(ctx, current.startMembership); err != nil {
-			return err
-		}
 		if repairErr := n.repairFiles(err); repairErr != nil {
 			return fmt.Errorf("%w; the repair failed: %w", err, repairErr)
 		}
