@@ -11,7 +11,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
-	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -97,7 +96,6 @@ func (a Access) readPage(parent context.Context, request api.ChangesRequest) (ap
 	if err := checkChangesNames(&request); err != nil {
 		return api.ChangesPage{}, err
 	}
-	arrivedAt := a.server.readClock()
 	if err := a.authorizeFeed(parent, request.Table); err != nil {
 		return api.ChangesPage{}, err
 	}
@@ -107,7 +105,7 @@ func (a Access) readPage(parent context.Context, request api.ChangesRequest) (ap
 	defer stop()
 	switch {
 	case ctx.Err() != nil:
-		return api.ChangesPage{}, a.reviewFeedDenial(parent, arrivedAt, explainCancellation(ctx), request.Table)
+		return api.ChangesPage{}, a.reviewFeedDenial(parent, explainCancellation(ctx), request.Table)
 	case request.Limit < 1 || request.Limit > api.MaxRangeRows:
 		return api.ChangesPage{}, fmt.Errorf("LIMIT is %d; expected 1 to %d", request.Limit, api.MaxRangeRows)
 	case request.Block > api.MaxChangesBlock:
@@ -120,7 +118,7 @@ func (a Access) readPage(parent context.Context, request api.ChangesRequest) (ap
 	page, err := a.server.feed.ReadChanges(ctx, request)
 	a.server.waitForLoop(ctx)
 	if ctx.Err() != nil {
-		return api.ChangesPage{}, a.reviewFeedDenial(parent, arrivedAt, explainCancellation(ctx), request.Table)
+		return api.ChangesPage{}, a.reviewFeedDenial(parent, explainCancellation(ctx), request.Table)
 	}
 	return page, err
 }
@@ -163,14 +161,14 @@ var errFeedStateChanged = api.Errorf(api.CodeRefused,
 	"the table or the user's right has changed since this node's control state at the command's arrival").
 	WithReason(api.ErrorBehind)
 
-// reviewFeedDenial returns the reply to a command that cause has ended. The state behind it may precede arrivedAt.
-func (a Access) reviewFeedDenial(ctx context.Context, arrivedAt host.Time, cause *api.Error, tableName string) error {
-	if cause.Code == api.CodeNoPerm {
-		arrivedAt = a.server.readClock() // A command that has blocked gets the whole denialTimeout.
-	} else if cause.Code != api.CodeErr {
+// reviewFeedDenial returns the reply to a command that cause has ended. The state behind it may precede the command.
+// Before cluster version 4 a drop is final, because a repeated command would pass to a later table.
+func (a Access) reviewFeedDenial(ctx context.Context, cause *api.Error, tableName string) error {
+	isCheckableDrop := cause.Code == api.CodeErr && a.state.GetClusterVersion() >= api.ClusterVersion4
+	if cause.Code != api.CodeNoPerm && !isCheckableDrop {
 		return cause
 	}
-	if err := a.server.confirmDenial(ctx, arrivedAt, cause); err != nil {
+	if err := a.server.confirmDenial(ctx, a.server.readClock(), cause); err != nil {
 		return err
 	}
 	return cmp.Or(a.checkFeedAccess(a.server.GetState(), tableName), error(errFeedStateChanged))

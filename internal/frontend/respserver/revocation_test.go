@@ -112,6 +112,17 @@ func TestBlockedChangesEndsWithItsTable(t *testing.T) {
 	require.Equal(t, `-ERR table "t" was dropped`, client.readReply())
 }
 
+func TestDropBeforeFinalizeEndsABlockedChangesWithoutALeader(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	const version = api.ClusterVersion4 - 1
+	node.SetState(metadata.State{ClusterVersion: version, Tables: []metadata.Table{{ID: 1, Name: "t"}}})
+	client := dialNode(t, node)
+	client.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
+	waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+	node.SetState(metadata.State{ClusterVersion: version, Tables: []metadata.Table{{ID: 2, Name: "t"}}, Leader: api.NoNode})
+	require.Equal(t, `-ERR table "t" was dropped`, client.readReply())
+}
+
 func TestLeaderCanCheckTheRequestsOfAStaleNode(t *testing.T) {
 	rights := map[string]string{"*": "admin"}
 	leaderState := &metadata.State{Users: []metadata.User{newUser(t, "app", rights)}}
