@@ -16,7 +16,7 @@ Below 8 KiB/s, after 500 ms for the round trip, heartbeats and entries are copie
 
 **Result.** In one run each, the outage was 0.2 s with one link of 200 bytes/s, and 1.1 s with two of 1,000.
 
-**Cost.** A few bytes in each Raft heartbeat. A member with a round trip above 500 ms always gets copies. The opposite direction is not measured: a member's messages to the controller are copied only after 250 ms of silence.
+**Cost.** A few bytes in each Raft heartbeat. A member with a round trip above 500 ms always gets copies. The opposite direction was [F256](bug-f256-nearly-dead-link-to-controller.md).
 
 **The elected leader that did not learn of it** was replaced only after 25 s for the same cause: a member suspects only a leader whose election it knows of, and the others were no majority.
 

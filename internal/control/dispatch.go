@@ -1,6 +1,8 @@
 package control
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -71,6 +73,9 @@ func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
 func (n *Node) dispatchMessage(from, relay api.NodeID, m *message) {
 	switch m.kind {
 	case kindRaft:
+		if relay != api.NoNode && m.raft.GetType() == raftpb.MsgHeartbeat {
+			n.network.observeCopiedHeartbeat(from)
+		}
 		n.group.receiveRaft(from, m)
 	case kindProposal:
 		n.group.appendProposal(m.proposal, m.body)

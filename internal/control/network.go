@@ -19,6 +19,9 @@ type link struct {
 	// relay is the member through which the peer last reached this node.
 	relay      api.NodeID
 	relayUntil host.Time
+	// copiedHeartbeatUntil says that the peer is the controller, and has sent a Raft heartbeat through a third member.
+	// Only the controller measures the round trip, whose slow direction may be the one from this node.
+	copiedHeartbeatUntil host.Time
 	// membershipAt limits the rate of kindMembership messages.
 	membershipAt host.Time
 	rate         linkRateMonitor
@@ -91,7 +94,7 @@ func (n *network) sendRouted(to api.NodeID, m message) {
 
 // sendCopy is the part of sendRouted that goes through a third member.
 func (n *network) sendCopy(to api.NodeID, m message) {
-	if n.links[to].twoWayUntil > n.now && !n.isTooSlow(to) {
+	if peer := &n.links[to]; peer.twoWayUntil > n.now && peer.copiedHeartbeatUntil <= n.now && !n.isTooSlow(to) {
 		return
 	}
 	if relay := n.chooseRelay(to); relay != api.NoNode {
@@ -113,6 +116,11 @@ func (n *network) markHeartbeat(to api.NodeID) []byte {
 	rate := &n.links[to].rate
 	rate.recordHeartbeat(n.now, n.isAnswering(to), n.options.getLinkTimeout())
 	return binary.AppendUvarint(nil, rate.sentBytes)
+}
+
+// observeCopiedHeartbeat records a Raft heartbeat that has arrived through a third member.
+func (n *network) observeCopiedHeartbeat(from api.NodeID) {
+	n.links[from].copiedHeartbeatUntil = n.now + n.options.getLinkTimeout()
 }
 
 // observeEcho takes the context of a heartbeat's response, which is empty for a copy.

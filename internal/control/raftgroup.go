@@ -228,6 +228,10 @@ func (g *raftGroup) deliverRaft(m *raftpb.Message) {
 		m.Context = g.network.markHeartbeat(to) // The library uses it only for ReadIndex.
 		g.network.sendDirect(to, g.encodeEnvelope(m))
 		g.network.sendCopy(to, envelope)
+	case raftpb.MsgHeartbeatResp:
+		g.network.sendDirect(to, envelope)
+		m.Context = nil // The echo measures only the direct link.
+		g.network.sendCopy(to, g.encodeEnvelope(m))
 	default:
 		g.network.sendRouted(to, envelope)
 	}

@@ -11,13 +11,27 @@ import (
 
 // Members suspect only a leader whose election they know of. Without the two slow ones they are no majority.
 func TestFailoverEndsBesideDelayedLinksFromTheController(t *testing.T) {
+	failOverBesideDelayedLinks(t, matchOneWay)
+}
+
+func TestFailoverEndsBesideDelayedLinksToTheController(t *testing.T) {
+	failOverBesideDelayedLinks(t, func(controller, members api.NodeSet) func(*message) bool {
+		return matchOneWay(members, controller)
+	})
+}
+
+func TestFailoverEndsBesideLinksDelayedBothWays(t *testing.T) {
+	failOverBesideDelayedLinks(t, matchBothWays)
+}
+
+func failOverBesideDelayedLinks(t *testing.T, matchLinks func(controller, members api.NodeSet) func(*message) bool) {
 	forEachSeed(t, func(t *testing.T) {
 		s := newScenario(t, topology{1, 5, true})
 		controller := s.findNode("w1")
 		s.requireCondition(func() bool {
 			return controller.process.control.GetController() == s.state.FindMember("w1").ID
 		})
-		fault := &linkFault{matches: matchOneWay(newNodeSet(controller), newNodeSet(s.getNodes("a2,a3")...))}
+		fault := &linkFault{matches: matchLinks(newNodeSet(controller), newNodeSet(s.getNodes("a2,a3")...))}
 		s.network.addFault(fault)
 		// The queue grows, and messages keep arriving, so the links never count as down.
 		for range 400 {
