@@ -50,21 +50,25 @@ func (r *Router) Authenticate(ctx context.Context, name, password string) (auth.
 	if p != nil && p.confirmLogin(ctx) {
 		return p.getIdentity(), nil
 	}
-	waitContext, cancel := context.WithTimeout(ctx, loginQueueTimeout)
-	defer cancel()
-	release, err := r.loginQueue.Acquire(waitContext, fairshare.GetOwner(ctx))
-	if err != nil {
-		return auth.Identity{}, errLoginOverload
-	}
-	defer release()
-	p = r.findPool(login)
-	if p == nil {
-		p, err = r.openPool(ctx, login)
-	}
+	p, err := r.sharedLogins.awaitAttempt(ctx, login, r.openPoolInTurn)
 	if err != nil {
 		return auth.Identity{}, err
 	}
 	return p.getIdentity(), nil
+}
+
+func (r *Router) openPoolInTurn(ctx context.Context, login credentials) (*pool, error) {
+	waitContext, cancel := context.WithTimeout(ctx, loginQueueTimeout)
+	defer cancel()
+	release, err := r.loginQueue.Acquire(waitContext, fairshare.GetOwner(ctx))
+	if err != nil {
+		return nil, errLoginOverload
+	}
+	defer release()
+	if p := r.findPool(login); p != nil {
+		return p, nil
+	}
+	return r.openPool(ctx, login)
 }
 
 // poolSet holds each user's pools, of which there is one for each password, the older first. It is immutable.

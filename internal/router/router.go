@@ -85,6 +85,7 @@ type Router struct {
 	// anonymous also keeps the contact, and finds a node for logins, in a cluster that has users.
 	anonymous           *pool
 	loginQueue          fairshare.Queue
+	sharedLogins        sharedLogins
 	relayLimits         *relayLimits
 	moveLog, failureLog rate.Sometimes
 	isServing           atomic.Bool
@@ -104,11 +105,12 @@ type Router struct {
 func newRouter(ctx context.Context, options Options, upstreamCount int, previous *predecessor) (*Router, error) {
 	r := &Router{
 		options: options, logger: options.Logger, ctx: ctx,
-		addresses:   addressBook{seeds: options.NodeAddresses},
-		loginQueue:  fairshare.Queue{SlotCount: loginSlotCount},
-		relayLimits: newRelayLimits(),
-		moveLog:     rate.Sometimes{First: 20, Interval: time.Second},
-		failureLog:  rate.Sometimes{Interval: 10 * time.Second},
+		addresses:    addressBook{seeds: options.NodeAddresses},
+		loginQueue:   fairshare.Queue{SlotCount: loginSlotCount},
+		sharedLogins: sharedLogins{logins: map[credentials]*sharedLogin{}},
+		relayLimits:  newRelayLimits(),
+		moveLog:      rate.Sometimes{First: 20, Interval: time.Second},
+		failureLog:   rate.Sometimes{Interval: 10 * time.Second},
 	}
 	r.dialer = newDialer(&options, upstreamCount)
 	loop, err := eventloop.New(eventloop.Config{CountEvent: r.countEvent, Logger: r.logger})

@@ -1,6 +1,8 @@
 package protocol_test
 
 import (
+	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -63,4 +65,31 @@ func TestRouterKeepsALoginWhenAReplicaLearnsOfAnEarlierPasswordChange(t *testing
 		app.requireSuccess("GET bookings k")
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+func TestClientsWithOneOutdatedPasswordShareTheirLoginsAtARouter(t *testing.T) {
+	c := startRoutedCluster(t)
+	leader, _ := findLeaderAndReplica(t, c.Cluster)
+	createUsers(t, leader, `{"*": "read"}`)
+	connections := make([]*rawConnection, 100)
+	for i := range connections {
+		connections[i] = c.dialRouter()
+	}
+	for _, connection := range connections {
+		connection.sendLine("AUTH app outdated")
+	}
+	for _, connection := range connections {
+		require.Regexp(t, "^(NOAUTH|WRONGPASS)", connection.readReply().GetText())
+	}
+	failureCount := 0
+	for _, node := range c.GetManifest().Nodes {
+		_, metrics := (&routedCluster{c.Cluster, t, devcluster.Router{HTTPAddress: node.HTTPAddress}}).getPage("/metrics")
+		if match := regexp.MustCompile(`\nquorate_failed_logins_total (\d+)`).FindStringSubmatch(metrics); match != nil {
+			count, err := strconv.Atoi(match[1])
+			require.NoError(t, err)
+			failureCount += count
+		}
+	}
+	require.Positive(t, failureCount)
+	require.Less(t, failureCount, len(connections))
 }
