@@ -12,7 +12,7 @@
 
 **Test.** `TestCallOfAKeyWithAWaitingWriteDelaysNoOtherKey` in `client`.
 
-**Still open.** The client cannot know that a key waits for another client's write, and does not compare ranges with its keys. Calls on a second connection also delay each other.
+**Still open.** The client cannot know that a key waits for another client's write, and does not compare ranges with its keys. It forgets a write whose context has ended. Calls on a second connection also delay each other.
 `TestKnownBugF203WriteOfAWaitingKeyDelaysOtherKeysOfItsScope` shows the first case. None of these options was built:
 
 | Option | Problem |

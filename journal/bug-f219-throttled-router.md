@@ -29,7 +29,8 @@ This also fixes the remainder of [F217](bug-f217-tls-shutdown.md), and two of [F
 
 **Cost.** 20 wakeups a second for RESP and for HTTP while they have connections, an epoll entry for each connection, and two system calls for each HTTP request; none was measured.
 A retry gets `UNKNOWN` once if further input follows it and it arrives on another, already open connection within 50 ms of the failure; that window was 750 ms.
-On real processes with TLS, that hit 42 of 75 immediate pipelined retries on an idle connection, and 0 of 24 after 100 ms. All 450 single retries over RESP and HTTPS committed, on the same, a new or an idle connection.
+So can a lone HTTPS retry that exactly fills the read buffer, such as one of 4,095 bytes, and an HTTP retry with a trailing CRLF.
+On real processes with TLS, the first case hit 42 of 75 immediate pipelined retries on an idle connection, and 0 of 24 after 100 ms. All 450 single retries over RESP and HTTPS committed, on the same, a new or an idle connection.
 
 **Tests.** `TestPipelinedWriteCountsFromTheLastPollThatFoundItsSocketEmpty` in `internal/frontend/respserver`, `TestSamplesDoNotAdvanceTheArrivalOfAWrite` in `internal/gateway`, and those of `internal/frontend/arrival`.
 With the fix, 0 of 4,500 bookings committed in the throttled router. Bulk loads across a switchover, a chain of takeovers, and a rolling upgrade got only receipts.

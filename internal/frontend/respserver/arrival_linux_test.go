@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -28,6 +30,30 @@ func acceptLate(t *testing.T, input string, delay time.Duration) (net.Conn, *cli
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = client.Close(), accepted.Close() })
 	return client, accepted.(*clientlistener.Conn)
+}
+
+// singleListener accepts connection.
+type singleListener struct {
+	net.Listener
+	connection net.Conn
+}
+
+func (l singleListener) Accept() (net.Conn, error) { return l.connection, nil }
+
+func TestHTTPWriteSeesThatItsClientHasClosed(t *testing.T) {
+	m := newServerModel(t)
+	client, accepted := acceptLate(t, "unread", 0)
+	listener := clientlistener.HTTPListener{Listener: singleListener{connection: accepted}, Monitor: &m.arrivalMonitor}
+	stream, err := listener.Accept()
+	require.NoError(t, err)
+	defer stream.Close()
+	call := &gateway.Call{Request: api.Request{Kind: api.KindWrite}, IDText: []byte("r"), Session: new(gateway.Session)}
+	call.Request.ID = api.HashRequestID(call.IDText)
+	m.admitSingleCall(stream.(*clientlistener.HTTPStream).GetRequestContext(), call)
+	require.NotNil(t, call.Session.Peer)
+	require.False(t, call.Session.Peer.HasClosed())
+	require.NoError(t, client.Close())
+	require.Eventually(t, call.Session.Peer.HasClosed, time.Minute, time.Millisecond)
 }
 
 func TestPipelinedWriteFromTheAcceptBacklogArrivedBeforeTheAccept(t *testing.T) {

@@ -48,7 +48,9 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 			waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 2 })
 
 			node.SetState(metadata.State{Users: []metadata.User{test.user}, Leader: api.NoNode})
-			node.SetState(metadata.State{Users: []metadata.User{test.user}}) // The leader confirms a NOPERM.
+			if test.expected == "NOPERM" { // Only that needs a leader's confirmation.
+				node.SetState(metadata.State{Users: []metadata.User{test.user}})
+			}
 			require.Contains(t, answered.readReply(), test.expected)
 			require.Contains(t, answered.readReply(), test.expected)
 			require.Equal(t, expectedReceipt, answered.readReply(), "the write took effect before the revocation")
