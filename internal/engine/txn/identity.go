@@ -140,11 +140,17 @@ func (s *Sequencer) answerResend(
 	return nil
 }
 
+// isKnownAborted reports whether record's write was aborted, and cannot have committed in entries that a restore or a
+// failover has lost.
+func (s *Sequencer) isKnownAborted(record *storage.RequestRecord) bool {
+	return record.Aborted && !s.state.MayBeLost(record.Version) && !s.state.IsLost(record.Version)
+}
+
 // describeRefusal returns the reply to a write that is not admitted. If the last attempt was aborted, no attempt
 // so far has taken effect, and ABORTED says so where REFUSED would speak only for this one.
 func (s *Sequencer) describeRefusal(r *prefetchedRequest, refusal *api.Error) *api.Error {
 	write := s.findAttempt(r)
-	if isUnresolved(write) || (write == nil && !r.record.Aborted) {
+	if isUnresolved(write) || (write == nil && !s.isKnownAborted(&r.record)) {
 		return refusal
 	}
 	return api.Errorf(api.CodeAborted, "the write was aborted, and is not admitted again: %s", refusal.Message)
@@ -193,7 +199,7 @@ func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 		response = &api.Response{Outcome: api.OutcomeConflict}
 	case isUnresolved(conflict):
 		response = &api.Response{Outcome: api.OutcomePending}
-	case write != nil || (r.record.Aborted && !s.state.MayBeLost(r.record.Version)):
+	case write != nil || s.isKnownAborted(&r.record):
 		response = &api.Response{Outcome: api.OutcomeAborted}
 	default:
 		response = &api.Response{Outcome: api.OutcomeNotFound}
