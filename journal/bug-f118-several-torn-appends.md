@@ -18,6 +18,6 @@ that have the write still meet its rule, and they replace the decision.
 The disks are the same, so either the first gets a record or the second gets none. A `possible` record in the first is true and names no acknowledged write; silence in the second breaks P5. Any three of the torn nodes are now distrusted, however many there are.
 The lift also gives the gateways a second to report, which rules the loss out if they have survived. It used to record one at once.
 
-**Cost.** A power loss that tears the appends of nodes which meet an open weak rule leaves a record to acknowledge, unless the gateways survive. Majority writes alone leave none. It needs cluster version 4.
+**Cost.** A power loss that tears the appends of nodes which meet an open weak rule leaves a record to acknowledge, unless the gateways survive. Majority writes alone leave one only if a majority of the logs is torn ([F253](bug-f253-damaged-records-of-a-majority.md)). It needs cluster version 4.
 
-**Tests.** `TestDamagedLastRecordsOfAllHolders`, `TestPowerLossThatTearsEveryLog…` and `TestSurvivingGatewayRulesOutALossAfterManyTornAppends`. The second replaces the test that forbade the record, and runs both executions.
+**Tests.** `TestDamagedLastRecordsOfAllHolders`, `TestPowerLossThatTearsManyLogs…` and `TestSurvivingGatewayRulesOutALossAfterManyTornAppends`. The second replaces the test that forbade the record, and runs both executions.

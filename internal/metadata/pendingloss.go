@@ -8,10 +8,11 @@ import (
 )
 
 // A failover proceeds once every eligible node has reported or has lost its disk. If the lost disks and some restarted
-// reporters meet a log grant, a write may have existed only on them: a recent image looks like a crash. Waiting cannot
-// recover it, so the failover leaves a Loss with IsPossible. That record is pending while the fork can still drop, which
-// is until the next leader closes the earlier grants. It serves nothing before that. For a fenced table the record is
-// pending until the merge has ended. All of this needs api.ClusterVersion4.
+// reporters meet a log grant, a write may have existed only on them: a recent image looks like a crash. The same holds
+// for any number of torn reporters: a damaged last record looks like a torn one. Waiting cannot recover the write, so
+// the failover leaves a Loss with IsPossible. That record is pending while the fork can still drop, which is until the
+// next leader closes the earlier grants. It serves nothing before that. For a fenced table the record is pending until
+// the merge has ended. All of this needs api.ClusterVersion4.
 
 // PendingLoss says that Epoch's acknowledged writes above AfterIndex may be lost, on every table.
 type PendingLoss struct {
@@ -90,8 +91,8 @@ func (s *State) updatePendingLosses(previous History, fork uint64, coverage Cove
 	}
 }
 
-// findDoubtfulEpoch returns the last epoch that has served, if lost disks and uncertain reporters meet one of its log
-// grants. Otherwise it returns 0.
+// findDoubtfulEpoch returns the last epoch that has served, if unaccounted nodes and uncertain or torn reporters meet
+// one of its log grants. Otherwise it returns 0.
 func (s *State) findDoubtfulEpoch(coverage Coverage) uint64 {
 	if s.GetClusterVersion() < api.ClusterVersion4 {
 		return 0
@@ -111,11 +112,20 @@ func (s *State) findDoubtfulEpoch(coverage Coverage) uint64 {
 		coverage.Uncertain &^= coverage.CleanlyStopped
 	}
 	for i := range s.Grants {
-		if grant := &s.Grants[i]; grant.Epoch == epoch && grant.IsLogGrant() && !grant.IsCoveredBy(coverage) {
+		grant := &s.Grants[i]
+		if grant.Epoch == epoch && grant.IsLogGrant() &&
+			(!grant.IsCoveredBy(coverage) || grant.isMetByTornLogs(coverage)) {
 			return epoch
 		}
 	}
 	return 0
+}
+
+// isMetByTornLogs reports whether the unaccounted nodes and all torn reporters meet the grant. It omits a reporter
+// whose log is proven complete, and a sole holder, for which listTornLogLosses adds the record.
+func (g *Grant) isMetByTornLogs(coverage Coverage) bool {
+	torn := coverage.Torn & coverage.Uncertain &^ g.FindSoleHolders()
+	return g.Rule.IsMetBy(g.Eligible & (torn | ^coverage.Accounted))
 }
 
 // TakePendingLosses removes the PendingLosses of an unpublished state, once the fork is final. It returns their

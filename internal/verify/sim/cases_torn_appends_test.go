@@ -46,27 +46,40 @@ func TestDamagedLastRecordsOfAllHolders(t *testing.T) {
 
 const allMembers = "a1,a2,a3,b1,b2,b3,c1,c2,c3,w1"
 
-// tearEveryLog stops all members of threeByThree as a power loss does that interrupts an append to each log.
-func (s *scenario) tearEveryLog() {
+// largestMinority has more nodes than may roll back, but cannot have acknowledged a majority write.
+const largestMinority = "a1,a2,a3,b1"
+
+// tearLogs stops all members of threeByThree as a power loss does that interrupts an append to the logs of names.
+func (s *scenario) tearLogs(names string) {
 	s.killNodes(allMembers)
-	for _, n := range s.listMembers((*node).isDataNode) {
+	for _, n := range s.getNodes(names) {
 		n.disk.log.markTorn()
 	}
 }
 
-func TestPowerLossThatTearsEveryLogRecordsNoLossOfMajorityWrites(t *testing.T) {
-	s := newScenario(t, threeByThree)
-	s.commitWrite("majority", newPut("bookings", "k", "1"))
-	s.tearEveryLog()
-	s.startNodes(allMembers)
-	s.waitForLeader(2)
-	s.requireValue("bookings", "k", "1")
-	require.Empty(t, s.state.Losses)
-	require.Zero(t, s.eventCounts["fence_created"])
+func TestPowerLossRecordsAPossibleLossOfMajorityWritesOnlyIfItTearsAMajority(t *testing.T) {
+	for torn, expectedCount := range map[string]int{
+		largestMinority: 0, largestMinority + ",b2": 1, largestMinority + ",b2,b3,c1,c2,c3": 1,
+	} {
+		t.Run(torn, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			position := s.commitWrite("majority", newPut("bookings", "k", "1")).Position
+			s.tearLogs(torn)
+			s.startNodes(allMembers)
+			s.waitForLeader(2)
+			s.requireValue("bookings", "k", "1")
+			require.Len(t, s.state.Losses, expectedCount)
+			for _, loss := range s.state.Losses {
+				require.True(t, loss.IsPossible)
+			}
+			require.False(t, s.state.IsLost(position))
+			require.Zero(t, s.eventCounts["fence_created"])
+		})
+	}
 }
 
 // The two executions leave the same disks: the holders' invalid records are torn appends, or an acknowledged write.
-func TestPowerLossThatTearsEveryLogRecordsAPossibleLossOfWeakWrites(t *testing.T) {
+func TestPowerLossThatTearsManyLogsRecordsAPossibleLossOfWeakWrites(t *testing.T) {
 	for name, isDamaged := range map[string]bool{"torn": false, "damaged": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, threeByThree)
@@ -83,7 +96,7 @@ func TestPowerLossThatTearsEveryLogRecordsAPossibleLossOfWeakWrites(t *testing.T
 					holder.tearLastFrames(1)
 				}
 			}
-			s.tearEveryLog()
+			s.tearLogs(largestMinority)
 			s.stallControlDisks(false)
 			s.network.removeAllFaults()
 			s.startNodes(allMembers)
@@ -104,7 +117,7 @@ func TestSurvivingGatewayRulesOutALossAfterManyTornAppends(t *testing.T) {
 	s.confineLog("a1,a2")
 	s.requireSuccess(s.startCall("c1", newWrite("any_two", newPut("events", "k", "1"))))
 	s.killNodes(crashed)
-	for _, n := range s.getNodes(crashed) {
+	for _, n := range s.getNodes(largestMinority) {
 		n.disk.log.markTorn()
 	}
 	s.network.removeAllFaults()
@@ -114,4 +127,49 @@ func TestSurvivingGatewayRulesOutALossAfterManyTornAppends(t *testing.T) {
 	s.requireValue("events", "k", "1")
 	require.Empty(t, s.state.Losses)
 	require.Positive(t, s.eventCounts["fence_created"])
+}
+
+// a1 and b1 acknowledge a write, and then each loses the last record of its log, which no disk stamp covers.
+func TestDamagedLastRecordsOfAMajorityLeaveALossRecord(t *testing.T) {
+	for name, test := range map[string]struct {
+		scope        string
+		waitDuration time.Duration
+		isBelowFork  bool
+	}{
+		"write":    {"majority", 10 * time.Millisecond, false},
+		"decision": {longAllScope, 10 * time.Millisecond, true},
+		"copy":     {longAllScope, 400 * time.Millisecond, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeNodesAndWitness)
+			lagging := s.findNode("c1")
+			s.commitWrite("all", newPut("bookings", "earlier", "1"))
+			s.runFor(5 * time.Millisecond)
+			var write *call
+			if test.isBelowFork {
+				lagging.setStalled(true, host.QueueLog)
+				write = s.startCall("a1", newWrite(test.scope, newPut("bookings", "k", "1")))
+				s.runFor(test.waitDuration)
+			}
+			s.stallControlDisks(true)
+			s.runFor(5 * time.Millisecond)
+			s.blockCatchUp("c1")
+			lagging.setStalled(false, host.QueueLog)
+			if !test.isBelowFork {
+				write = s.startCall("a1", newWrite(test.scope, newPut("bookings", "k", "1")))
+			}
+			position := s.requireSuccess(write).Receipt.Position
+			s.killNodes("a1,b1,c1,w1")
+			for _, holder := range s.getNodes("a1,b1") {
+				holder.tearLastFrames(1)
+			}
+			s.stallControlDisks(false)
+			s.network.removeAllFaults()
+			s.startNodes("a1,b1,c1,w1")
+			s.requireReportedLoss(position)
+			require.Zero(t, s.eventCounts["disk_rejected"])
+			require.Equal(t, test.isBelowFork, s.state.History.Contains(position))
+			s.requireError(api.CodeLost, s.startCall("b1", api.Request{Kind: api.KindAwait, Position: position}))
+		})
+	}
 }

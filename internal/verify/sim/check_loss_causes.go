@@ -30,7 +30,8 @@ func (o *oracle) checkLossesHaveCauses(state *metadata.State) {
 }
 
 // hasLossCause requires of a possible loss that a suspect is eligible for a grant of its tables, or that the suspects
-// meet a log grant: one alone, or several of which one has been replaced.
+// meet a log grant: one alone, or several of which one has been replaced. Torn logs of more nodes than may roll back
+// are a cause too, since the failover need not have heard from the rest of a majority.
 func (o *oracle) hasLossCause(loss *metadata.Loss) bool {
 	suspects, replaced := o.findSuspectSlots(loss.Epoch)
 	if suspects == 0 || !loss.IsPossible {
@@ -44,8 +45,18 @@ func (o *oracle) hasLossCause(loss *metadata.Loss) bool {
 		}
 		return grant.Epoch >= loss.Epoch && grant.Rule.IsMetBy(eligible) && eligible&(replaced|grant.FindSoleHolders()) != 0
 	}
+	var torn api.NodeSet
+	for _, n := range o.nodes {
+		if n.isDataNode() && n.hasTornLog {
+			torn = torn.With(n.slot)
+		}
+	}
 	for _, state := range o.controlStates {
-		if slices.ContainsFunc(state.Grants, isCause) {
+		exceedsRollbackLimit := func(grant metadata.Grant) bool {
+			return grant.IsLogGrant() && grant.Epoch >= loss.Epoch &&
+				(grant.Eligible&torn).Count() > state.GetRollbackLimit()
+		}
+		if slices.ContainsFunc(state.Grants, isCause) || slices.ContainsFunc(state.Grants, exceedsRollbackLimit) {
 			return true
 		}
 	}
