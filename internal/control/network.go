@@ -106,9 +106,11 @@ func (n *network) isAnswering(peer api.NodeID) bool {
 	return max(n.links[peer].heardUntil, n.links[peer].relayUntil) > n.now
 }
 
-// isTooSlow reports whether peer runs, and the direct link to it has delivered less than minLinkRate.
+// isTooSlow reports whether peer runs, and the direct link to it has delivered less than minLinkRate. The
+// result of a measurement ends with the heartbeats that could revise it, as on a former controller.
 func (n *network) isTooSlow(peer api.NodeID) bool {
-	return n.links[peer].rate.isTooSlow && n.isAnswering(peer)
+	rate := &n.links[peer].rate
+	return rate.isTooSlow && n.now-rate.heartbeatAt < n.options.getLinkTimeout() && n.isAnswering(peer)
 }
 
 // markHeartbeat returns the context of the next direct Raft heartbeat to a member.

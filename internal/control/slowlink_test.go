@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,4 +144,29 @@ func TestLogIsRelayedAroundANearlyDeadLinkFromTheController(t *testing.T) {
 			require.False(t, controller.process.network.isTooSlow(target.id))
 		}
 	}
+}
+
+func TestFormerControllerForgetsItsSlowLinks(t *testing.T) {
+	c := startCluster(t, "a1 a2 b1 b2 c1", 1)
+	c.runFor(2 * time.Second)
+	former := c.getNode(listByRole(c)[0])
+	// The controller's links were slow when it was cut off.
+	others := listByRole(c)[1:]
+	c.partitionNodes(former.name, strings.Join(others, " "))
+	c.runFor(3 * time.Second)
+	for _, name := range others {
+		former.process.network.links[c.getNode(name).id].rate.isTooSlow = true
+	}
+	for _, node := range c.nodes {
+		node.blocked = 0
+	}
+	c.runFor(5 * time.Second)
+
+	controller := listByRole(c)[0]
+	require.NotEqual(t, former.name, controller)
+	c.partitionNodes(former.name, controller)
+	c.runFor(time.Second)
+	require.NoError(t, c.proposeCommand(former.name, metadata.Command{CreateScope: &metadata.NamedScope{
+		Name: "added", Text: "ANY 2 CLUSTER",
+	}}))
 }
