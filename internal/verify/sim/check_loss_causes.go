@@ -65,7 +65,8 @@ func (o *oracle) hasLossCause(loss *metadata.Loss) bool {
 
 // findSuspectSlots returns the data nodes that may have lost confirmations of epoch, and those of them that had to
 // catch up as a new incarnation in that epoch or a later one.
-// Both are empty unless one of them has crashed or has a torn log.
+// Both are empty unless one of them has crashed or has a torn log. node.stopCleanly can tear an append, as in seed
+// 34003997, so a torn log does not imply a crash.
 func (o *oracle) findSuspectSlots(epoch uint64) (suspects, replaced api.NodeSet) {
 	for _, state := range o.controlStates {
 		if state.Epoch >= epoch {
