@@ -87,7 +87,8 @@ func (l *link) deliverRemotely() {
 			l.counters.Connections.Add(1)
 			connection = l.serveConnection(connection)
 		}
-		if !l.unacknowledged.isEmpty() {
+		// Only a push to an empty queue sends a wakeup, and the failed connection may have taken that one.
+		if !l.unacknowledged.isEmpty() || !l.queue.isEmpty() {
 			sendWakeup(l.queue.ready)
 		}
 		select {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,4 +111,27 @@ func TestStallingConnectionsCompleteALongMessage(t *testing.T) {
 	payload := bytes.Repeat([]byte("long"), tlsRecordBytes)
 	a.Send(b.peer.ID, host.ChannelReplication, payload)
 	require.True(t, bytes.Equal(payload, b.receiveMessage(t).payload))
+}
+
+func TestLinkRedialsAfterResetsThatFollowTheHandshake(t *testing.T) {
+	const resetCount = 20
+	b := startNode(t, Peer{ID: 1, Name: "b"}, Config{})
+	var connectionCount atomic.Int32
+	address := startProxy(t, b.peer.Address, func(client, server net.Conn) {
+		go func() { _, _ = io.Copy(server, client) }()
+		if connectionCount.Add(1) > resetCount {
+			go func() { _, _ = io.Copy(client, server) }()
+			return
+		}
+		go func() {
+			var reply bytes.Buffer
+			_ = readHandshake(io.TeeReader(server, &reply), new(helloReply))
+			_, _ = client.(*net.TCPConn).SetLinger(0), server.Close()
+			_, _ = client.Write(reply.Bytes())
+			_ = client.Close()
+		}()
+	})
+	a := startNode(t, Peer{ID: 0, Name: "a"}, Config{DialAddresses: map[string]string{"b": address}})
+	joinNodes(a, b)
+	a.sendUntilReceived(t, b, "message")
 }
