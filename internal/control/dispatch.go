@@ -73,8 +73,8 @@ func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
 func (n *Node) dispatchMessage(from, relay api.NodeID, m *message) {
 	switch m.kind {
 	case kindRaft:
-		if relay != api.NoNode && m.raft.GetType() == raftpb.MsgHeartbeat {
-			n.network.observeCopiedHeartbeat(from)
+		if m.raft.GetType() == raftpb.MsgHeartbeat {
+			n.network.observeHeartbeat(from, relay, m.raft.GetContext())
 		}
 		n.group.receiveRaft(from, m)
 	case kindProposal:

@@ -22,6 +22,9 @@ type link struct {
 	// copiedHeartbeatUntil says that the peer is the controller, and has sent a Raft heartbeat through a third member.
 	// Only the controller measures the round trip, whose slow direction may be the one from this node.
 	copiedHeartbeatUntil host.Time
+	// isUnmeasured says that the peer has been a controller of release 0.3.0, which cannot tell a nearly dead link from
+	// a full one. Only whole messages then count as hearing it.
+	isUnmeasured bool
 	// membershipAt limits the rate of kindMembership messages.
 	membershipAt host.Time
 	rate         linkRateMonitor
@@ -65,7 +68,8 @@ func (n *network) getTwoWayPeers() api.NodeSet {
 func (n *network) encodeMessage(to api.NodeID, m *message) []byte {
 	m.clusterHash = n.clusterHash
 	m.incarnation = n.incarnation
-	m.hearsRecipient = max(n.links[to].heardUntil, n.links[to].receivingUntil) > n.now
+	peer := &n.links[to]
+	m.hearsRecipient = peer.heardUntil > n.now || (peer.receivingUntil > n.now && !peer.isUnmeasured)
 	stamps := &n.stamps.known
 	if m.kind == kindPromise {
 		stamps = &n.stamps.stored.stamps
@@ -120,9 +124,13 @@ func (n *network) markHeartbeat(to api.NodeID) []byte {
 	return binary.AppendUvarint(nil, rate.sentBytes)
 }
 
-// observeCopiedHeartbeat records a Raft heartbeat that has arrived through a third member.
-func (n *network) observeCopiedHeartbeat(from api.NodeID) {
-	n.links[from].copiedHeartbeatUntil = n.now + n.options.getLinkTimeout()
+// observeHeartbeat records a Raft heartbeat. relay is api.NoNode if it has arrived directly.
+func (n *network) observeHeartbeat(from, relay api.NodeID, context []byte) {
+	if relay != api.NoNode {
+		n.links[from].copiedHeartbeatUntil = n.now + n.options.getLinkTimeout()
+	} else {
+		n.links[from].isUnmeasured = len(context) == 0
+	}
 }
 
 // observeEcho takes the context of a heartbeat's response, which is empty for a copy.
@@ -146,11 +154,15 @@ func (n *network) chooseRelay(to api.NodeID) api.NodeID {
 	if peer := &n.links[to]; peer.relayUntil > n.now && !n.isTooSlow(peer.relay) {
 		return peer.relay
 	}
-	relays := n.getTwoWayPeers().Without(to)
+	peers := n.getTwoWayPeers()
+	relays := peers.Without(to)
 	for relay := range relays.All() {
 		if n.isTooSlow(relay) {
 			relays = relays.Without(relay)
 		}
+	}
+	if relays == 0 && !peers.Contains(to) { // A slow path is better than none.
+		relays = peers
 	}
 	return n.drawNode(relays)
 }

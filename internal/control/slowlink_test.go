@@ -170,3 +170,34 @@ func TestFormerControllerForgetsItsSlowLinks(t *testing.T) {
 		Name: "added", Text: "ANY 2 CLUSTER",
 	}}))
 }
+
+func TestControllerRelaysAroundABlockedLinkThroughSlowOnes(t *testing.T) {
+	c := startCluster(t, "a1 a2 b1 b2 c1 w1", 1)
+	c.runFor(2 * time.Second)
+	names := listByRole(c)
+	controller, target := c.getNode(names[0]), c.getNode(names[1])
+	c.partitionNodes(controller.name, target.name)
+	c.runFor(time.Second)
+	network := controller.process.network
+	for _, node := range c.nodes {
+		network.links[node.id].rate.isTooSlow = true
+	}
+	network.links[target.id].relayUntil = 0
+	require.NotEqual(t, api.NoNode, network.chooseRelay(target.id))
+	require.Equal(t, api.NoNode, network.chooseRelay(c.getNode(names[2]).id), "its direct link is no slower than a relay's")
+}
+
+// A controller of release 0.3.0 measures no link, and relays only if a member denies hearing it.
+func TestIncompleteMessageCountsOnlyForAControllerThatMeasuresItsLink(t *testing.T) {
+	c := startCluster(t, "a1 a2 w1", 1)
+	c.runFor(2 * time.Second)
+	names := listByRole(c)
+	controller, member := c.getNode(names[0]), c.getNode(names[1]).process
+	for _, context := range [][]byte{nil, {1}} {
+		member.network.observeHeartbeat(controller.id, api.NoNode, context)
+		peer, reply := &member.network.links[controller.id], &message{kind: kindMembership}
+		peer.heardUntil, peer.receivingUntil = 0, member.now+time.Second
+		member.network.encodeMessage(controller.id, reply)
+		require.Equal(t, context != nil, reply.hearsRecipient)
+	}
+}
