@@ -77,6 +77,9 @@ func (f *streamFixture) serveRequests(afterBody func()) {
 	f.now.Add(int64(time.Hour))
 	f.listener.Server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		_, err := io.Copy(io.Discard, request.Body)
+		if f.t.Context().Err() != nil {
+			return // The test has not awaited this request, and closes its connection.
+		}
 		assert.NoError(f.t, err)
 		afterBody()
 		f.arrivalTimes <- f.stream.GetArrivalTime()
