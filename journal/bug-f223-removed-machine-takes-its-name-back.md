@@ -15,7 +15,7 @@ The first fix asked the peers before a repair instead, which left [F250](bug-f25
 | Dial the replicated address first | The removed machine would still get the links while the member is down |
 | Refuse every join from an address other than the replicated one | A member whose address was changed in the files could no longer repair its disk |
 
-A removed machine that starts with an empty disk and its old file has the state of such a member, and still joins, as does one whose name was added again at the same address. The manual says to disable its service before deleting its data.
+[F259](bug-f259-removed-machine-without-an-address.md) covers a removed machine with an empty disk. One whose name was added again at the same address still joins if that address reaches it. The manual says to disable its service before deleting its data.
 
 **Cost.** One write of the origin at the first start of this release. 0.3.0 ignores the field.
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -67,8 +68,8 @@ func checkAdditionAtAnotherAddress(t *testing.T, variant string) {
 	added.waitForMetric("quorate_ready", 1)
 }
 
-func TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName(t *testing.T) {
-	t.Parallel()
+// reuseName removes a stopped node, and adds its name on another machine, which then runs.
+func reuseName(t *testing.T) (removed, added *testNode) {
 	nodes := startCluster(configureNodes(t, "a1", "b1", "c1"))
 	connection, removed, added := nodes[0].connectClient(), nodes[2], configureNodes(t, "c1")[0]
 	stopNodes(removed)
@@ -83,7 +84,33 @@ func TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName(t *testing.T) {
 	added.options.Members = []metadata.Member{nodes[0].member, nodes[1].member, added.member}
 	startNodes(added)
 	added.waitForMetric("quorate_ready", 1)
+	return removed, added
+}
 
+func TestEmptyRemovedMachineRemembersThatItsNameIsInUse(t *testing.T) {
+	t.Parallel()
+	removed, added := reuseName(t)
+	require.NoError(t, os.RemoveAll(removed.options.DataDirectory))
+	for range 2 {
+		startNodes(removed)
+		require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
+		stopNodes(added)
+	}
+}
+
+// An expected failure. The member is down at its first start. Correct: the removed machine exits with control.ErrRemoved.
+func TestKnownBugF259EmptyRemovedMachineReplacesTheMemberThatTookItsName(t *testing.T) {
+	t.Parallel()
+	removed, added := reuseName(t)
+	stopNodes(added)
+	require.NoError(t, os.RemoveAll(removed.options.DataDirectory))
+	startNodes(removed)
+	removed.waitForMetric("quorate_ready", 1)
+}
+
+func TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName(t *testing.T) {
+	t.Parallel()
+	removed, added := reuseName(t)
 	startNodes(removed)
 	require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
 	stopNodes(added) // The other nodes now dial the removed machine first.

@@ -37,7 +37,8 @@ func (n *node) getFallbackAddress(name, replicatedAddress string) string {
 
 // recordAddress returns the origin's address. It first stores this node's in membership, if the origin has none, or if
 // the name was added again at the configured one.
-func (n *node) recordAddress(membership *metadata.Membership) (datadir.MemberAddress, error) {
+func (i *instance) recordAddress(membership *metadata.Membership) (datadir.MemberAddress, error) {
+	n := i.node
 	origin, err := n.directory.ReadOrigin()
 	member, recorded := membership.FindMember(n.self.Name), origin.Address.PeerAddress
 	if err != nil || member == nil || origin.ClusterID == "" || member.PeerAddress == recorded ||
@@ -45,10 +46,21 @@ func (n *node) recordAddress(membership *metadata.Membership) (datadir.MemberAdd
 		return origin.Address, err
 	}
 	origin.Address = datadir.MemberAddress{PeerAddress: member.PeerAddress, MembershipVersion: membership.Version}
+	if !i.hasControl && member.PeerAddress != n.self.PeerAddress && i.isMemberRunning(member, membership.ClusterID) {
+		origin.Address = datadir.MemberAddress{PeerAddress: n.self.PeerAddress} // membership is a peer's, and means that one.
+	}
 	if err = n.directory.WriteOrigin(origin); diskio.IsOutOfSpace(err) {
 		err = nil // The next start tries again.
 	}
 	return origin.Address, err
+}
+
+// isMemberRunning reports whether a process that has passed its disk check, unlike this one, answers for member.
+func (i *instance) isMemberRunning(member *metadata.Member, clusterID string) bool {
+	c := i.node.newCaller()
+	c.clusterID = clusterID
+	result := <-c.callNodes(i.ctx, map[string]string{member.Name: member.PeerAddress}, callRequest{}, probeTimeout)
+	return result.ClusterVersion != 0
 }
 
 // checkNameReuse returns control.ErrRemoved if membership has given this node's name to another machine. The node would

@@ -168,7 +168,7 @@ func (i *instance) createMachines(disk control.Disk, membership *metadata.Member
 	if err != nil {
 		return err
 	}
-	if i.address, err = n.recordAddress(membership); err != nil {
+	if i.address, err = i.recordAddress(membership); err != nil {
 		return err
 	}
 	if err := i.checkNameReuse(membership); err != nil {
