@@ -173,3 +173,34 @@ func TestDamagedLastRecordsOfAMajorityLeaveALossRecord(t *testing.T) {
 		})
 	}
 }
+
+// checkSilentLossOfLastRecords applies damage to both holders of a majority write. Correct: a loss record names it.
+func checkSilentLossOfLastRecords(s *scenario, damage func(*node, int)) {
+	s.commitWrite("all", newPut("bookings", "earlier", "1"))
+	s.runFor(15 * time.Millisecond)
+	s.stallControlDisks(true)
+	s.runFor(5 * time.Millisecond)
+	s.blockCatchUp("c1")
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	s.killNodes("a1,b1,c1,w1")
+	for _, holder := range s.getNodes("a1,b1") {
+		damage(holder, 1)
+	}
+	s.stallControlDisks(false)
+	s.network.removeAllFaults()
+	s.startNodes("a1,b1,c1,w1")
+	s.requireCondition(func() bool { return s.state.Epoch > 1 && s.isRecovered() })
+	s.requireValue("bookings", "k", "")
+	require.Empty(s.t, s.state.Losses)
+	s.expectedChecker = CheckerDurability
+}
+
+// An expected failure.
+func TestKnownBugF262ErasedLastRecordsOfAMajorityLeaveNoRecord(t *testing.T) {
+	checkSilentLossOfLastRecords(newScenario(t, threeNodesAndWitness), (*node).dropLastFrames)
+}
+
+// An expected failure.
+func TestKnownBugF253DamagedLastRecordsOfAMajorityLeaveNoRecordBeforeFinalize(t *testing.T) {
+	checkSilentLossOfLastRecords(newScenarioBeforeFinalize(t, threeNodesAndWitness), (*node).tearLastFrames)
+}
