@@ -27,7 +27,8 @@ This also fixes the remainder of [F217](bug-f217-tls-shutdown.md), and two of [F
 | Count the segments in `TCP_INFO` | A system call for every read, and a retry of two segments would not be dated exactly |
 | Date HTTP below TLS | There, the read with which `net/http` detects a close looks like one that a request needs |
 
-**Cost.** 20 wakeups a second for RESP and for HTTP while they have connections, an epoll entry for each connection, and two system calls for each HTTP request; none was measured.
+**Cost.** 20 wakeups a second for RESP and for HTTP while they have connections, an epoll entry for each connection, and two system calls for each HTTP request.
+At 40,000 writes/s on 6,000 RESP connections, three alternated runs had a p50 of 7.6, 7.2 and 7.1 ms at 021b54b3, against 9.7 (with 2% steal), 7.4 and 7.1 at 8cf68c99. Each router took 1.4 to 1.5 cores in both. HTTP was not measured.
 A retry gets `UNKNOWN` once if further input follows it and it arrives on another, already open connection within 50 ms of the failure; that window was 750 ms.
 So can a lone HTTPS retry that exactly fills the read buffer, such as one of 4,095 bytes, and an HTTP retry with a trailing CRLF.
 On real processes with TLS, the first case hit 42 of 75 immediate pipelined retries on an idle connection, and 0 of 24 after 100 ms. All 450 single retries over RESP and HTTPS committed, on the same, a new or an idle connection.
