@@ -69,7 +69,8 @@ func (n *network) encodeMessage(to api.NodeID, m *message) []byte {
 	m.clusterHash = n.clusterHash
 	m.incarnation = n.incarnation
 	peer := &n.links[to]
-	m.hearsRecipient = peer.heardUntil > n.now || (peer.receivingUntil > n.now && !peer.isUnmeasured)
+	isReceiving := peer.receivingUntil > n.now && !peer.isUnmeasured && !n.hasSlowMeasurement(to)
+	m.hearsRecipient = peer.heardUntil > n.now || isReceiving
 	stamps := &n.stamps.known
 	if m.kind == kindPromise {
 		stamps = &n.stamps.stored.stamps
@@ -110,11 +111,16 @@ func (n *network) isAnswering(peer api.NodeID) bool {
 	return max(n.links[peer].heardUntil, n.links[peer].relayUntil) > n.now
 }
 
-// isTooSlow reports whether peer runs, and the direct link to it has delivered less than minLinkRate. The
-// result of a measurement ends with the heartbeats that could revise it, as on a former controller.
-func (n *network) isTooSlow(peer api.NodeID) bool {
+// hasSlowMeasurement reports whether the direct link to peer has delivered less than minLinkRate. That result ends with
+// the heartbeats that could revise it, as on a former controller.
+func (n *network) hasSlowMeasurement(peer api.NodeID) bool {
 	rate := &n.links[peer].rate
-	return rate.isTooSlow && n.now-rate.heartbeatAt < n.options.getLinkTimeout() && n.isAnswering(peer)
+	return rate.isTooSlow && n.now-rate.heartbeatAt < n.options.getLinkTimeout()
+}
+
+// isTooSlow is hasSlowMeasurement for a peer that runs.
+func (n *network) isTooSlow(peer api.NodeID) bool {
+	return n.hasSlowMeasurement(peer) && n.isAnswering(peer)
 }
 
 // markHeartbeat returns the context of the next direct Raft heartbeat to a member.

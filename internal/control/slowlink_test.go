@@ -201,3 +201,17 @@ func TestIncompleteMessageCountsOnlyForAControllerThatMeasuresItsLink(t *testing
 		require.Equal(t, context != nil, reply.hearsRecipient)
 	}
 }
+
+// A member of release 0.3.0 relays only if the controller denies hearing it.
+func TestIncompleteMessageOnANearlyDeadLinkDoesNotCountAsHeard(t *testing.T) {
+	c := startCluster(t, "a1 a2 w1", 1)
+	c.runFor(2 * time.Second)
+	names := listByRole(c)
+	controller, member := c.getNode(names[0]).process, c.getNode(names[1])
+	for _, isTooSlow := range []bool{false, true} {
+		peer, sent := &controller.network.links[member.id], &message{kind: kindMembership}
+		peer.heardUntil, peer.receivingUntil, peer.rate.isTooSlow = 0, controller.now+time.Second, isTooSlow
+		controller.network.encodeMessage(member.id, sent)
+		require.Equal(t, !isTooSlow, sent.hearsRecipient)
+	}
+}
