@@ -98,6 +98,23 @@ func TestEmptyRemovedMachineRemembersThatItsNameIsInUse(t *testing.T) {
 	}
 }
 
+func TestMovedMemberJoinsEmptyBesideAForeignNodeAtItsFormerAddress(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(configureNodes(t, "a1", "b1", "c1"))
+	stopNodes(nodes...)
+	moved, former := configureNodes(t, "c1")[0], nodes[2].member
+	members := []metadata.Member{nodes[0].member, nodes[1].member, moved.member}
+	for _, n := range []*testNode{nodes[0], nodes[1], moved} {
+		n.options.Members = members
+	}
+	foreign := configureNodes(t, "c1")[0]
+	foreign.member.PeerAddress = former.PeerAddress
+	foreign.options.Members = []metadata.Member{foreign.member}
+	startCluster([]*testNode{foreign})
+	startNodes(nodes[0], nodes[1], moved)
+	moved.waitForMetric("quorate_ready", 1)
+}
+
 // An expected failure. The member is down at its first start. Correct: the removed machine exits with control.ErrRemoved.
 func TestKnownBugF259EmptyRemovedMachineReplacesTheMemberThatTookItsName(t *testing.T) {
 	t.Parallel()

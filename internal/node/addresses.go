@@ -46,7 +46,7 @@ func (i *instance) recordAddress(membership *metadata.Membership) (datadir.Membe
 		return origin.Address, err
 	}
 	origin.Address = datadir.MemberAddress{PeerAddress: member.PeerAddress, MembershipVersion: membership.Version}
-	if !i.hasControl && member.PeerAddress != n.self.PeerAddress && i.isMemberRunning(member, membership.ClusterID) {
+	if !i.hasControl && member.PeerAddress != n.self.PeerAddress && i.isMemberRunning(member, membership) {
 		origin.Address = datadir.MemberAddress{PeerAddress: n.self.PeerAddress} // membership is a peer's, and means that one.
 	}
 	if err = n.directory.WriteOrigin(origin); diskio.IsOutOfSpace(err) {
@@ -55,12 +55,22 @@ func (i *instance) recordAddress(membership *metadata.Membership) (datadir.Membe
 	return origin.Address, err
 }
 
-// isMemberRunning reports whether a process that has passed its disk check, unlike this one, answers for member.
-func (i *instance) isMemberRunning(member *metadata.Member, clusterID string) bool {
-	c := i.node.newCaller()
-	c.clusterID = clusterID
-	result := <-c.callNodes(i.ctx, map[string]string{member.Name: member.PeerAddress}, callRequest{}, probeTimeout)
-	return result.ClusterVersion != 0
+// isMemberRunning reports whether a process that has passed its disk check, unlike this one, answers for member, and no
+// node has a later membership that gives the name another address.
+func (i *instance) isMemberRunning(member *metadata.Member, membership *metadata.Membership) (isRunning bool) {
+	addresses, latest := i.node.getDialAddresses(), membership
+	addresses[member.Name] = member.PeerAddress
+	for result := range i.node.newCaller().callNodes(i.ctx, addresses, callRequest{}, probeTimeout) {
+		if result.Membership == nil || result.Membership.ClusterID != membership.ClusterID {
+			continue
+		}
+		isRunning = isRunning || (result.name == member.Name && result.ClusterVersion != 0)
+		if result.Membership.Version > latest.Version {
+			latest = result.Membership
+		}
+	}
+	current := latest.FindMember(member.Name)
+	return isRunning && current != nil && current.PeerAddress == member.PeerAddress
 }
 
 // checkNameReuse returns control.ErrRemoved if membership has given this node's name to another machine. The node would
@@ -72,7 +82,8 @@ func (i *instance) checkNameReuse(membership *metadata.Membership) error {
 		member.PeerAddress == own.PeerAddress || member.PeerAddress == self.PeerAddress {
 		return nil
 	}
-	return fmt.Errorf("%w: node %q has been removed from cluster %s, and its name now belongs to the node at %s",
+	return fmt.Errorf("%w: node %q has been removed from cluster %s, and its name now belongs to the node at %s; "+
+		"if this machine is to replace that one, stop it and empty this data directory",
 		control.ErrRemoved, member.Name, membership.ClusterID, member.PeerAddress)
 }
 
