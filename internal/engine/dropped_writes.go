@@ -20,8 +20,9 @@ import (
 type droppedWrites struct {
 	lossEpoch uint64
 	// intents holds the indexes of that epoch's intents at the fork.
-	intents []uint64
-	retryAt host.Time
+	intents    []uint64
+	isProposed bool
+	retryAt    host.Time
 }
 
 // readDroppedWrites takes the end of the log. It blocks.
@@ -76,7 +77,7 @@ func (l *leader) proposeDroppedWrites(aborted []uint64) (isRecorded bool) {
 		return true
 	}
 	if now := e.host.Now(); now >= dropped.retryAt {
-		dropped.retryAt = now + commit.ProposalRetryInterval
+		dropped.isProposed, dropped.retryAt = true, now+commit.ProposalRetryInterval
 		e.host.CountEvent("dropped_writes_proposed")
 		e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: state.Epoch, SetDroppedWrites: command})
 	}

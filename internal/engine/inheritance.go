@@ -42,7 +42,10 @@ func (l *leader) resolveInheritance() {
 	if l.inheritance == nil {
 		return
 	}
-	l.inheritance.UpdateLogs(&l.progress.Durable)
+	// A proposal can commit at any later time, so the writes that it names must stay the dropped ones.
+	if l.droppedWrites == nil || !l.droppedWrites.isProposed {
+		l.inheritance.UpdateLogs(&l.progress.Durable)
+	}
 	if l.inheritance.FindAwaited() != 0 {
 		return
 	}

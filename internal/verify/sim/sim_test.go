@@ -55,3 +55,9 @@ func TestSeedReplaysExactlyWithAndWithoutTrace(t *testing.T) {
 	}
 	require.Len(t, digests, 8)
 }
+
+// Restarted nodes catch up, and so prove two inherited writes, while the proposal that names them as dropped is in flight.
+func TestSeedInWhichAProposalOfDroppedWritesIsOvertaken(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, RunSeed(86038813, nil).Failure)
+}
