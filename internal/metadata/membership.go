@@ -144,12 +144,24 @@ func (s *State) removeMember(name string) error {
 	if member == nil {
 		return NewUnknownError("node", name)
 	}
-	if err := s.checkMembershipIdle(name); err != nil && !member.Joining {
+	if err := s.checkRemovalIdle(member); err != nil {
 		return err
 	}
 	member.Leaving = true
 	if err := s.checkRemainingTopology(); err != nil {
 		return fmt.Errorf("cannot remove node %q: %w", name, err)
+	}
+	return nil
+}
+
+// checkRemovalIdle lets the removal of a Joining member overlap with other changes, because that member is in no quorum
+// and may never start. In a restored cluster it is already in the topology, whose changes must not overlap.
+func (s *State) checkRemovalIdle(member *Member) error {
+	if !member.Joining {
+		return s.checkMembershipIdle(member.Name)
+	}
+	if s.GetTopology().GetNodes().Contains(member.ID) {
+		return s.checkTopologyIdle()
 	}
 	return nil
 }

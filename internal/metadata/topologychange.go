@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/scope"
@@ -14,12 +15,19 @@ import (
 
 // checkTopologyIdle refuses nothing below cluster version 4, because release 0.3.0 would apply the command.
 func (s *State) checkTopologyIdle() error {
-	if s.GetClusterVersion() < api.ClusterVersion4 || len(s.ListOutdatedBaseRules()) == 0 {
+	if s.GetClusterVersion() < api.ClusterVersion4 || !slices.ContainsFunc(s.ListOutdatedBaseRules(), s.mayHaveAdmitted) {
 		return nil
 	}
 	return retryableError{
 		errors.New("the last change of the data nodes is not complete: no majority holds the writes that preceded it"),
 	}
+}
+
+// mayHaveAdmitted reports whether a leader may have admitted writes under the topology of base. A restored cluster admits
+// none before half of those nodes have joined.
+func (s *State) mayHaveAdmitted(base scope.Rule) bool {
+	joined := SelectMembers(s.Members, func(m *Member) bool { return !m.Joining })
+	return 2*(base.GetNodes()&joined).Count() >= base.GetNodes().Count()
 }
 
 // ListOutdatedBaseRules returns the rules of the open base grants that range over other nodes than the topology.

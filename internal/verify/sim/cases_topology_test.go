@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/host"
@@ -119,4 +120,70 @@ func removeBeforeFirstJoin(t *testing.T) {
 	healAbsent()
 	s.runFor(5 * time.Second)
 	s.commitWrite("majority", newPut("bookings", "k", "2"))
+}
+
+// restoreWithoutNodes returns a restored cluster of nine data nodes. The absent ones fail after they have answered the
+// disk check of a1, and before they join.
+func restoreWithoutNodes(t *testing.T, absent string) *scenario {
+	config := newScenarioConfig(threeByThree)
+	config.startsRestored = true
+	s := createScenario(t, config)
+	s.requireCondition(func() bool { return s.state.Version > s.firstState.Version })
+	s.isolateNodes(absent)
+	s.runFor(5 * time.Second)
+	for _, n := range s.getNodes(absent) {
+		require.True(t, n.getMember().Joining, n.name)
+	}
+	return s
+}
+
+// Every majority of nine or of eight data nodes meets the scope, so the write has no commit decision. Four of seven do not.
+func TestRemovalsBeforeTheFirstJoinDoNotCommitAWriteBelowItsFloor(t *testing.T) {
+	forEachSeed(t, removeTwoNodesBeforeFirstJoin)
+}
+
+func removeTwoNodesBeforeFirstJoin(t *testing.T) {
+	s := restoreWithoutNodes(t, "c2,c3")
+	s.commitWrite("majority", newPut("bookings", "k", "0"))
+	healLog := s.confineLog("a1,a2,a3,b1")
+	s.startCall("a1", newWrite("ANY 5 CLUSTER ABORT ON (timeout=10s)", newPut("bookings", "k", "1")))
+	s.runFor(10 * time.Millisecond)
+	write := s.oracle.writeList[len(s.oracle.writeList)-1]
+	for _, name := range []string{"c3", "c2"} {
+		s.findNode(name).isRemovalRequested = true
+		s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: name}, nil)
+		s.runFor(100 * time.Millisecond)
+	}
+	s.killNodes("a1")
+	s.startNodes("a1")
+	s.waitForElection(2)
+	s.runFor(4 * time.Second)
+	require.False(t, write.isEffective())
+	require.False(t, s.state.FindMember("c2").Leaving)
+
+	healLog()
+	s.requireCondition(func() bool { return s.state.FindMember("c3") == nil && s.state.Departing == "" })
+	s.removeNode("c2")
+}
+
+// Fewer than half of the data nodes have accepted no write, and could never complete a single removal.
+func TestRestoredClusterServesOnceItsAbsentMajorityIsRemoved(t *testing.T) {
+	for present, absent := range map[string]string{
+		"one node":   "a2,a3,b1,b2,b3,c1,c2,c3",
+		"four nodes": "b2,b3,c1,c2,c3",
+		"five nodes": "b3,c1,c2,c3",
+	} {
+		t.Run(present, func(t *testing.T) {
+			s := restoreWithoutNodes(t, absent)
+			for _, removed := range s.getNodes(absent) {
+				removed.isRemovalRequested = true
+				s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: removed.name}, func(err error) {
+					assert.NoError(t, err)
+				})
+				s.runFor(500 * time.Millisecond)
+			}
+			s.runFor(2 * time.Second)
+			s.commitWrite("all", newPut("bookings", "k", "1"))
+		})
+	}
 }
