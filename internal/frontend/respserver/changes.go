@@ -145,6 +145,11 @@ func (a Access) checkFeedAccess(state *metadata.State, tableName string) error {
 	if err := auth.Authorize(state, a.identity.Name, auth.Read, cmp.Or(tableName, auth.AllTables)); err != nil {
 		return err
 	}
+	return a.checkFeedTable(state, tableName)
+}
+
+// checkFeedTable checks that state still has the table that was called tableName when the request came.
+func (a Access) checkFeedTable(state *metadata.State, tableName string) error {
 	if a.server.config.Upstream != nil && state.FindTable(tableName) == nil {
 		return nil // A table also leaves a router's state when a right on it ends. The node says which has happened.
 	}
@@ -164,14 +169,19 @@ var errFeedStateChanged = api.Errorf(api.CodeRefused,
 // reviewFeedDenial returns the reply to a command that cause has ended. The state behind it may precede the command.
 // Before cluster version 4 a drop is final, because a repeated command would pass to a later table.
 func (a Access) reviewFeedDenial(ctx context.Context, cause *api.Error, tableName string) error {
-	isCheckableDrop := cause.Code == api.CodeErr && a.state.GetClusterVersion() >= api.ClusterVersion4
-	if cause.Code != api.CodeNoPerm && !isCheckableDrop {
+	isDropFinal := a.state.GetClusterVersion() < api.ClusterVersion4
+	if cause.Code != api.CodeNoPerm && (cause.Code != api.CodeErr || isDropFinal) {
 		return cause
 	}
-	if err := a.server.confirmDenial(ctx, a.server.readClock(), cause); err != nil {
+	err := a.server.confirmDenial(ctx, a.server.readClock(), cause)
+	switch state := a.server.GetState(); {
+	case err == nil:
+		return cmp.Or(a.checkFeedAccess(state, tableName), error(errFeedStateChanged))
+	case isDropFinal:
+		return cmp.Or(a.checkFeedTable(state, tableName), err) // A drop also ends the rights on its table.
+	default:
 		return err
 	}
-	return cmp.Or(a.checkFeedAccess(a.server.GetState(), tableName), error(errFeedStateChanged))
 }
 
 // waitForLoop returns once the loop has applied every view that was posted before the call, or ctx has ended.

@@ -125,6 +125,23 @@ func TestDropBeforeFinalizeEndsABlockedChangesWithoutALeader(t *testing.T) {
 	require.Equal(t, `-ERR table "t" was dropped`, client.readReply())
 }
 
+// A right on one table ends with that table, so the node finds a missing right before it finds the drop.
+func TestDropBeforeFinalizeEndsABlockedChangesWithARightOnItsTable(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	const version = api.ClusterVersion4 - 1
+	user := newUser(t, "app", map[string]string{"t": "read"})
+	node.SetState(metadata.State{
+		ClusterVersion: version, Users: []metadata.User{user}, Tables: []metadata.Table{{ID: 1, Name: "t"}},
+	})
+	client := dialNode(t, node)
+	require.Equal(t, "OK", client.runInline("AUTH app secret"))
+	client.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
+	waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+	user.Rights = nil
+	node.SetState(metadata.State{ClusterVersion: version, Users: []metadata.User{user}, Leader: api.NoNode})
+	require.Equal(t, `-ERR table "t" was dropped`, client.readReply())
+}
+
 func TestLeaderCanCheckTheRequestsOfAStaleNode(t *testing.T) {
 	rights := map[string]string{"*": "admin"}
 	leaderState := &metadata.State{Users: []metadata.User{newUser(t, "app", rights)}}
