@@ -10,6 +10,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/metadata/auth"
@@ -32,27 +33,47 @@ const (
 
 // runWithBody reads the request body within the user's limit and the input budget, and runs the operation.
 func (e *exchange) runWithBody(writer http.ResponseWriter, run operation) (any, error) {
-	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // Every server connection supports it.
 	e.bodyHold = e.access.NewInputHold(e.abortConnection)
 	defer e.dropBody()
-	source := &pacedBody{e.request.Body, e.request.Context(), e.access.GetOwner(), &e.handler.bodyTurns, unpacedBytes}
+	source := e.openBody(writer, e.access.GetOwner())
 	if err := e.readBody(source); err != nil {
+		err = e.explainEarlyRefusal(err, io.MultiReader(bufferedBody{e}, source))
 		e.dropBody()
 		// Most clients read the reply only after they have sent the whole body.
 		_, _ = io.CopyN(io.Discard, source, 2*maxBodyBytes)
 		return nil, err
 	}
-	_ = controller.SetReadDeadline(time.Time{})
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
 	// Until here the connection could be replaced, so slow bodies keep no other client out.
 	if accepted := clientlistener.FindConn(e.request.Context()); accepted != nil {
 		if err := e.handler.config.Backend.IdentifyConnection(accepted, e.access.GetOwner().User); err != nil {
 			writer.Header().Set("Connection", "close")
-			return nil, api.Errorf(api.CodeRefused, "%v", err)
+			return nil, e.explainEarlyRefusal(api.Errorf(api.CodeRefused, "%v", err), bufferedBody{e})
 		}
 	}
 	e.body = bytes.TrimPrefix(e.body, []byte("\ufeff"))
 	return run(e)
+}
+
+// openBody returns the request body, paced for owner, and starts bodyTimeout.
+func (e *exchange) openBody(writer http.ResponseWriter, owner fairshare.Owner) io.Reader {
+	// Every server connection supports it.
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
+	return &pacedBody{e.request.Body, e.request.Context(), owner, &e.handler.bodyTurns, unpacedBytes}
+}
+
+// bufferedBody consumes exchange.body. It drops that at its end, so a wait for the remainder holds no input budget.
+type bufferedBody struct{ exchange *exchange }
+
+// Read implements io.Reader.
+func (b bufferedBody) Read(buffer []byte) (int, error) {
+	e := b.exchange
+	count := copy(buffer, e.body)
+	if e.body = e.body[count:]; len(e.body) > 0 {
+		return count, nil
+	}
+	e.dropBody()
+	return count, io.EOF
 }
 
 // getBodyLimit returns the size of the largest body that the user could use on this route.

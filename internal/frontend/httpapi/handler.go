@@ -100,15 +100,17 @@ func (h *handler) isAllowedHost(hostHeader string) bool {
 }
 
 func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Request, run operation) {
-	current := exchange{handler: h, request: request}
+	current, address := exchange{handler: h, request: request}, fairshare.ParseAddress(request.RemoteAddr)
 	var result any
 	err := rejectMisplacedArguments(request)
 	if err == nil {
 		current.access, err = h.authenticateRequest(request)
 	}
-	if err == nil {
+	if err != nil {
+		err = current.explainEarlyRefusal(err, current.openBody(writer, fairshare.Owner{Address: address}))
+	} else {
 		current.access.Output = h
-		current.access.Address = fairshare.ParseAddress(request.RemoteAddr)
+		current.access.Address = address
 		result, err = current.runWithBody(writer, run)
 	}
 	if err == nil {
@@ -118,9 +120,6 @@ func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	failure := respserver.ConvertError(err)
-	if !current.isDecoded {
-		failure = current.explainEarlyRefusal(writer, failure)
-	}
 	if failure.Code == api.CodeNoAuth {
 		addChallenge(writer, request)
 	}

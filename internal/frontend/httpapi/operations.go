@@ -24,8 +24,6 @@ type exchange struct {
 	bodyHold *fairshare.Hold
 	// requestID is set by a write, for its error reply.
 	requestID string
-	// isDecoded says that the operation has the fields of the body.
-	isDecoded bool
 	// readBytes is set by a read, to the size of its keys and values.
 	readBytes int
 	// onEncoded, if set, is called once the reply has been encoded.
@@ -71,7 +69,6 @@ func newOperation[T any](run func(*exchange, *T) (any, error)) operation {
 		if err := e.decodeBody(&message); err != nil {
 			return nil, err
 		}
-		e.isDecoded = true
 		return run(e, &message)
 	}
 }

@@ -1,13 +1,18 @@
 package httpapi
 
 import (
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
 )
 
@@ -28,6 +33,56 @@ func TestRefusalIsDefiniteOnlyWithoutAClientID(t *testing.T) {
 		assert.Equal(t, http.StatusGatewayTimeout, resend.Code, name)
 		assert.Contains(t, resend.Body.String(), `"id":"r"`, name)
 	}
+}
+
+// checkRefusalsOfPuts expects refusals of puts of valueBytes, with the ID before the value, after it, and without one.
+func checkRefusalsOfPuts(t *testing.T, valueBytes int, sendPut func(body string) (status int, reply string)) {
+	fields := `"table": "t", "key": "k", "value": "` + strings.Repeat("v", valueBytes) + `"`
+	for _, body := range []string{`{"id": "r", ` + fields + `}`, `{` + fields + `, "id": "r"}`} {
+		status, reply := sendPut(body)
+		assert.Equal(t, http.StatusGatewayTimeout, status, reply)
+		assert.Contains(t, reply, `"message":"id=r `)
+		assert.Contains(t, reply, `"id":"r"`)
+	}
+	status, reply := sendPut(`{` + fields + `}`)
+	assert.Equal(t, http.StatusServiceUnavailable, status, reply)
+}
+
+func TestRefusalForTheInputBudgetFindsTheRequestID(t *testing.T) {
+	const budgetBytes = 10 * freeBodyBytes
+	node := respservertest.Start(t, respservertest.Config{InputBudgetBytes: budgetBytes})
+	root := New(Config{Backend: node.Server})
+	checkRefusalsOfPuts(t, 10*budgetBytes, func(body string) (int, string) {
+		recorder := sendRequest(t, root, "POST /v1/put", body)
+		return recorder.Code, recorder.Body.String()
+	})
+	withinBudget := strings.Replace(putBody, `"v"`, `"`+strings.Repeat("v", budgetBytes-100)+`"`, 1)
+	assert.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/put", withinBudget).Code, "the budget is free again")
+}
+
+func TestRefusalForTheConnectionLimitFindsTheRequestID(t *testing.T) {
+	root, _ := startHandler(t, nil)
+	socket, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := clientlistener.New(socket.(*net.TCPListener), time.Minute, clientlistener.NewLimits(100))
+	defer listener.Close()
+	var accepted *clientlistener.Conn
+	for isIdentified := true; isIdentified; isIdentified = accepted.Identify("") {
+		client, err := new(net.Dialer).DialContext(t.Context(), "tcp", socket.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = client.Close() })
+		connection, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		accepted = connection.(*clientlistener.Conn)
+	}
+	checkRefusalsOfPuts(t, 1, func(body string) (int, string) {
+		recorder := httptest.NewRecorder()
+		root.ServeHTTP(recorder, httptest.NewRequestWithContext(
+			accepted.GetRequestContext(), http.MethodPost, "http://127.0.0.1/v1/put", strings.NewReader(body)))
+		assert.Contains(t, recorder.Body.String(), "max number of clients reached")
+		return recorder.Code, recorder.Body.String()
+	})
 }
 
 func TestRequestIDIsFoundInABodyOfAnySize(t *testing.T) {

@@ -7,13 +7,10 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 )
 
@@ -67,20 +64,18 @@ func (e *exchange) requestWithGeneratedID(request api.Request) (any, error) {
 }
 
 // explainEarlyRefusal returns the reply to a request that failed with err before its operation had decoded the body.
-// That may be a resend, unless the body can be read, and has no ID.
-func (e *exchange) explainEarlyRefusal(writer http.ResponseWriter, err *api.Error) *api.Error {
-	if err.Code != api.CodeRefused || !slices.Contains(effectPatterns, e.request.Pattern) {
-		return err
+// That may be a resend, unless body, which is at its first byte, can be read, and has no ID.
+func (e *exchange) explainEarlyRefusal(err error, body io.Reader) error {
+	failure := respserver.ConvertError(err)
+	if failure.Code != api.CodeRefused || !slices.Contains(effectPatterns, e.request.Pattern) {
+		return failure
 	}
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout)) // As in runWithBody.
-	owner := fairshare.Owner{Address: fairshare.ParseAddress(e.request.RemoteAddr)}
-	body := &pacedBody{e.request.Body, e.request.Context(), owner, &e.handler.bodyTurns, unpacedBytes}
 	id, isKnown := findRequestID(io.LimitReader(body, maxBodyBytes))
 	if isKnown && id == "" {
-		return err
+		return failure
 	}
 	e.requestID = id
-	return err.ExplainToResender([]byte(id))
+	return failure.ExplainToResender([]byte(id))
 }
 
 func convertSince(since *api.Position) api.Position {

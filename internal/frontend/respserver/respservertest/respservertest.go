@@ -34,6 +34,8 @@ type Config struct {
 	DescriptorCount int
 	MaxInputAge     time.Duration
 	IsRestart       bool
+	// InputBudgetBytes is respserver.Config.InputBudgetBytes.
+	InputBudgetBytes int
 	// SendRequests passes a router's batch to the leader, and Propose commits a compression dictionary.
 	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
 	Propose      func(metadata.Command) error
@@ -69,6 +71,7 @@ func Start(t testing.TB, config Config) *Node {
 	node.Server = respserver.New(respserver.Config{
 		Host: node.Loop, Post: node.Loop.Post, PostAndRun: node.Loop.PostAndRun, MaxInputAge: config.MaxInputAge,
 		IsRestart: config.IsRestart, SendRequests: config.SendRequests, Propose: config.Propose,
+		InputBudgetBytes: config.InputBudgetBytes,
 	})
 	node.Server.SetHooks(mockHooks{}, mockHooks{})
 	node.Loop.Start(node.Server)
