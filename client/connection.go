@@ -131,11 +131,23 @@ func (c *connection) readReplies() error {
 			err = c.deliverReply(reply)
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {
 			c.abandonNode()
+			err = c.explainTimeout(err)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// explainTimeout wraps the error of a read whose deadline has passed. By itself, that suggests a network failure.
+func (c *connection) explainTimeout(err error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.unanswered.Len() == 0 {
+		return err
+	}
+	return fmt.Errorf("no reply within the client's timeout of %v: the node is unresponsive, or a command is waiting "+
+		"for a write whose scope has a longer timeout (%w)", c.unanswered.Front().command.replyTimeout, err)
 }
 
 // replyReader restarts the timeout at each read, so that a large reply on a slow link is no silence.

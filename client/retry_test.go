@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -98,6 +99,14 @@ func TestCallsWithShortDeadlinesStillLeaveASilentNode(t *testing.T) {
 		_, err := database.Put(ctx, "t", "k", nil)
 		return err == nil
 	}, 10*time.Second, 500*time.Millisecond)
+}
+
+func TestErrorOfAnUnansweredReadNamesTheReplyTimeout(t *testing.T) {
+	options := client.Options{ReplyTimeout: 300 * time.Millisecond, RetryTimeout: time.Nanosecond, DisableProbes: true}
+	_, err := newClient(t, options, startPausedNode(t)).Get(t.Context(), "t", "k", client.ReadOptions{})
+	require.ErrorIs(t, err, client.ErrRefused)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.ErrorContains(t, err, "no reply within the client's timeout of 300ms")
 }
 
 func TestUnansweredAdministrativeChangeIsNotResent(t *testing.T) {
