@@ -9,7 +9,8 @@
 **Fix.** The transport reports a message whose bytes have been arriving for 100 ms or more, and the gateway then restarts its timer of silence.
 Counting every received byte would be wrong: the channel also carries the routers' replies, which would hide a stream that gets none. Shortening pages would need an estimate of the link's rate, and does nothing for one large row.
 
-**Cost.** The node's other replies still wait behind the page. A reading of the clock for each read of a peer's socket.
+**Cost.** The node's other replies still wait behind the page: in two runs of the case above, another client got `REFUSED overload` for 46 of 693 and 45 of 691 writes, after 4.5 s in the node's queue.
+A reading of the clock for each read of a peer's socket.
 
 **Tests.** `TestArrivingReplyIsNoSilence`, `TestOnlyASlowMessageReportsProgress`.
 
