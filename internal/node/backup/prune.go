@@ -201,7 +201,7 @@ func pruneArchive(ctx context.Context, anchors []*storedBackup, options PruneOpt
 	}
 	for _, anchor := range anchors {
 		if anchor.State.ClusterID == clusterID {
-			return pruned.Prune(ctx, anchor.Checkpoint.Applied.Index, anchor.State.Version, options.IsDryRun)
+			return pruned.Prune(ctx, anchor.Checkpoint.Applied.Index, anchor.State, options.IsDryRun)
 		}
 	}
 	return 0, nil

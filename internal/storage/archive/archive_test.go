@@ -249,11 +249,11 @@ func TestPruneKeepsWhatAReplayNeeds(t *testing.T) {
 			f.archiveFor(5 * time.Second)
 		}
 		const index, version = baseIndex + 140, 3
-		plannedCount, err := f.Prune(t.Context(), index, version, true)
+		plannedCount, err := f.Prune(t.Context(), index, &metadata.State{Version: version}, true)
 		require.NoError(t, err)
 		_, err = f.verifyAfter(baseIndex, 0)
 		require.NoError(t, err)
-		deletedCount, err := f.Prune(t.Context(), index, version, false)
+		deletedCount, err := f.Prune(t.Context(), index, &metadata.State{Version: version}, false)
 		require.NoError(t, err)
 		require.Equal(t, plannedCount, deletedCount)
 		_, err = f.verifyAfter(index, version)
@@ -304,7 +304,7 @@ func TestOverlappingChainsOfAnEarlierReleaseHaveNoGap(t *testing.T) {
 		ended := *first
 		ended.After, ended.Frames = first.Frames[0].Last(), first.Frames[1:3]
 		require.NoError(t, f.store.CreateObject(t.Context(), formatSegmentName(baseIndex+2), ended.encodeObject()))
-		_, err = f.Prune(t.Context(), baseIndex+5, 1, false)
+		_, err = f.Prune(t.Context(), baseIndex+5, &metadata.State{Version: 1}, false)
 		require.NoError(t, err)
 		_, err = f.verifyAfter(baseIndex+5, 0)
 		require.NoError(t, err)
@@ -368,7 +368,7 @@ func TestPruneDeletesTheTemporaryFileOfAKilledArchiver(t *testing.T) {
 		f.archiveFor(9 * time.Second)
 		temporary := filepath.Join(filepath.Dir(f.store.FormatName(formatSegmentName(baseIndex))), ".incomplete-1")
 		require.NoError(t, os.WriteFile(temporary, []byte("rows"), 0o600))
-		_, err := f.Prune(t.Context(), baseIndex+80, 1, false)
+		_, err := f.Prune(t.Context(), baseIndex+80, &metadata.State{Version: 1}, false)
 		require.NoError(t, err)
 		require.NoFileExists(t, temporary)
 	})

@@ -42,6 +42,30 @@ func (a *Archive) FindDictionary(ctx context.Context, table api.TableID, id uint
 	return nil, err
 }
 
+// findOldestDictionaryVersion returns the highest version, up to that of state, from which on objects have every
+// dictionary of state's tables that state omits. FindDictionary may need those for a replay that starts with state.
+func (a *Archive) findOldestDictionaryVersion(
+	ctx context.Context, objects []catalogObject, state *metadata.State,
+) (uint64, error) {
+	version, checker := state.Version, newDictionaryChecker(state)
+	for _, object := range slices.Backward(objects) {
+		catalog, err := a.readCatalogObject(ctx, object)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrGap) {
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		for _, table := range catalog.State.Tables {
+			isUndefined := func(dictionary metadata.Dictionary) bool { return !checker.isDefined[dictionary.ID] }
+			if state.GetTable(table.ID) != nil && slices.ContainsFunc(table.Dictionaries, isUndefined) {
+				version = min(version, object.version)
+			}
+		}
+		checker.addState(catalog.State)
+	}
+	return version, nil
+}
+
 // dictionaryChecker compares the dictionaries that entries use with those that catalogs define.
 type dictionaryChecker struct {
 	// start is the state from which a replay begins.

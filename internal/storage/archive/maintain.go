@@ -82,9 +82,11 @@ func (a *Archive) Verify(
 	return extent, err
 }
 
-// Prune deletes the objects that no replay needs, after a backup at index with a state of stateVersion. It deletes the
-// oldest first, so an interruption leaves no gap. With isDryRun it only counts them.
-func (a *Archive) Prune(ctx context.Context, index, stateVersion uint64, isDryRun bool) (objectCount int, err error) {
+// Prune deletes the objects that no replay needs, after a backup at index with state. It deletes the oldest first, so
+// an interruption leaves no gap. With isDryRun it only counts them.
+func (a *Archive) Prune(
+	ctx context.Context, index uint64, state *metadata.State, isDryRun bool,
+) (objectCount int, err error) {
 	keptIndex, err := a.findReplayStart(ctx, index+1)
 	if keptIndex == index+1 { // The segment that ends at the backup stays.
 		keptIndex, err = a.findReplayStart(ctx, index)
@@ -122,7 +124,12 @@ func (a *Archive) Prune(ctx context.Context, index, stateVersion uint64, isDryRu
 		}
 	}
 	objects, err := a.listCatalogObjects(ctx)
-	for i := 0; err == nil && i < len(objects) && objects[i].version < min(kept.CatalogVersion, stateVersion); i++ {
+	if err != nil {
+		return objectCount, err
+	}
+	dictionaryVersion, err := a.findOldestDictionaryVersion(ctx, objects, state)
+	keptVersion := min(kept.CatalogVersion, dictionaryVersion)
+	for i := 0; err == nil && i < len(objects) && objects[i].version < keptVersion; i++ {
 		err = deleteObject(objects[i].formatName())
 	}
 	return objectCount, err
