@@ -50,9 +50,9 @@ func (c *Cluster) InjectFault(arguments ...string) error {
 	case "partition":
 		err = c.injectPartition(operands)
 	case "stall-log":
-		err = c.injectStall(operands, func(n *nodeConditions, isStalled bool) { n.isLogStalled = isStalled })
+		err = c.replaceCondition(operands, func(n *nodeConditions, isStalled bool) { n.isLogStalled = isStalled })
 	case "stall-control":
-		err = c.injectStall(operands, func(n *nodeConditions, isStalled bool) { n.isControlStalled = isStalled })
+		err = c.replaceCondition(operands, func(n *nodeConditions, isStalled bool) { n.isControlStalled = isStalled })
 	case "heal":
 		if len(operands) > 0 {
 			return errors.New("heal takes no arguments: it ends all link, clock and slow-disk faults")
@@ -187,6 +187,13 @@ func parseLinkChange(action, value string) (func(*nodeConditions), error) {
 // injectPartition replaces the previous partition.
 func (c *Cluster) injectPartition(operands []string) error {
 	names := slices.DeleteFunc(slices.Clone(operands), func(operand string) bool { return operand == OneWayFlag })
+	return c.replaceCondition(names, func(n *nodeConditions, isNamed bool) {
+		n.isPartitioned, n.isOneWay = isNamed, len(names) < len(operands)
+	})
+}
+
+// replaceCondition calls setCondition for every node, so that the fault ends on those that names omits.
+func (c *Cluster) replaceCondition(names []string, setCondition func(n *nodeConditions, isNamed bool)) error {
 	nodes, err := c.findNodes(names)
 	if err != nil {
 		return err
@@ -196,25 +203,7 @@ func (c *Cluster) injectPartition(operands []string) error {
 	}
 	c.network.changeConditions(func(conditions map[string]*nodeConditions) {
 		for _, n := range c.nodes {
-			conditions[n.Name].isPartitioned = slices.Contains(nodes, n)
-			conditions[n.Name].isOneWay = len(names) < len(operands)
-		}
-	})
-	return nil
-}
-
-// injectStall replaces the previous stall of one channel. The named nodes' other channels keep working.
-func (c *Cluster) injectStall(operands []string, setStalled func(n *nodeConditions, isStalled bool)) error {
-	nodes, err := c.findNodes(operands)
-	if err != nil {
-		return err
-	}
-	if c.options.NoProxy {
-		return errNoProxy
-	}
-	c.network.changeConditions(func(conditions map[string]*nodeConditions) {
-		for _, n := range c.nodes {
-			setStalled(conditions[n.Name], slices.Contains(nodes, n))
+			setCondition(conditions[n.Name], slices.Contains(nodes, n))
 		}
 	})
 	return nil
