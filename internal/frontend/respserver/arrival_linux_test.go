@@ -3,6 +3,7 @@ package respserver
 import (
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -42,14 +44,18 @@ func (l singleListener) Accept() (net.Conn, error) { return l.connection, nil }
 
 func TestHTTPWriteSeesThatItsClientHasClosed(t *testing.T) {
 	m := newServerModel(t)
+	m.loop.Time = time.Hour
 	client, accepted := acceptLate(t, "unread", 0)
 	listener := clientlistener.HTTPListener{Listener: singleListener{connection: accepted}, Monitor: &m.arrivalMonitor}
 	stream, err := listener.Accept()
 	require.NoError(t, err)
 	defer stream.Close()
+	_, err = stream.Read(make([]byte, 2)) // It dates the request, and leaves input in the socket.
+	require.NoError(t, err)
 	call := &gateway.Call{Request: api.Request{Kind: api.KindWrite}, IDText: []byte("r"), Session: new(gateway.Session)}
 	call.Request.ID = api.HashRequestID(call.IDText)
 	m.admitSingleCall(stream.(*clientlistener.HTTPStream).GetRequestContext(), call)
+	require.Positive(t, call.ArrivedAt)
 	require.NotNil(t, call.Session.Peer)
 	require.False(t, call.Session.Peer.HasClosed())
 	require.NoError(t, client.Close())
@@ -94,6 +100,40 @@ func TestPipelinedWriteCountsFromTheLastPollThatFoundItsSocketEmpty(t *testing.T
 	require.ErrorContains(t, c.readCommands(), "EOF")
 	require.Len(t, m.inbox, 1)
 	require.Equal(t, 3*time.Hour, m.inbox[0].call.ArrivedAt)
+}
+
+// Without a watch, the write would count from the previous read, and seem to precede every failure since then.
+func TestStartedConnectionIsWatchedUntilItCloses(t *testing.T) {
+	m := newServerModel(t)
+	var now atomic.Int64
+	now.Store(int64(time.Hour))
+	m.loop.Time = 3 * time.Hour
+	m.arrivalMonitor.ReadClock = func() host.Time { return host.Time(now.Load()) }
+	client, accepted := acceptLate(t, "", 0)
+	c, err := newConnection(m.Server, accepted, nil)
+	require.NoError(t, err)
+	c.setIdentity(auth.Identity{Name: "first"})
+	c.readsBeforePolling = 10
+	require.True(t, m.registry.addConnection(c))
+	c.start(t.Context())
+
+	now.Store(int64(2 * time.Hour))
+	require.True(t, m.arrivalMonitor.Poll(), "the monitor watches no socket")
+	_, err = client.Write([]byte("PUT t k v ID r\r\nP")) // The trailing byte hides the kernel's time of the write.
+	require.NoError(t, err)
+	var arrivedAt host.Time
+	require.Eventually(t, func() bool {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if len(m.inbox) > 0 {
+			arrivedAt = m.inbox[0].call.ArrivedAt
+		}
+		return len(m.inbox) > 0
+	}, time.Minute, time.Millisecond)
+	require.Equal(t, 2*time.Hour, arrivedAt)
+
+	c.abort()
+	require.Eventually(t, func() bool { return !m.arrivalMonitor.Poll() }, time.Minute, time.Millisecond)
 }
 
 func waitForUnreadBytes(t *testing.T, c *connection, expectedBytes int) {

@@ -23,6 +23,7 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 		"dropped":       {newUser(t, "other", rights), "NOAUTH"},
 		"created again": {newUser(t, "app", rights), "NOAUTH"},
 		"right revoked": {withoutRights, "NOPERM"},
+		"unconfirmed":   {withoutRights, "REFUSED"}, // No leader returns.
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := respservertest.Start(t, respservertest.Config{})
