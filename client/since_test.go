@@ -188,3 +188,19 @@ func TestWriteUnderACallersIDDoesNotStartAfterRetryTimeout(t *testing.T) {
 	require.ErrorContains(t, err, "id=x this attempt had no effect")
 	require.Empty(t, node.getCommands())
 }
+
+// RetryTimeout limits repetitions, so a caller that sets a tiny one still gets one attempt.
+func TestFirstAttemptFollowsAPositionThatOutlastsRetryTimeout(t *testing.T) {
+	t.Parallel()
+	node := startMockNode(t, func(command string) string {
+		if command != "POSITION" {
+			return receiptReply
+		}
+		time.Sleep(20 * time.Millisecond)
+		return formatPositionReply("3:1")
+	})
+	database := newClient(t, client.Options{RetryTimeout: 10 * time.Millisecond, DisableProbes: true}, node)
+	_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "x"}, client.Put("bookings", "k", nil))
+	require.NoError(t, err)
+	require.Len(t, node.getCommands(), 1)
+}

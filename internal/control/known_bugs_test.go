@@ -25,3 +25,16 @@ func TestKnownBugF2ImageOfOnlyMemberLeadsUntilAMemberReachesIt(t *testing.T) {
 	c.runFor(time.Second)
 	require.Positive(t, node.view.LeaseUntil)
 }
+
+// This expected failure asserts the wrong behaviour in journal/bug-f157-images-from-before-growth.md.
+// Correct: no image gets a lease, because the three are a minority of the cluster's seven members.
+func TestKnownBugF157ImagesOfAnEarlierClusterLeadUntilAMemberReachesThem(t *testing.T) {
+	const group = "a1 a2 a3"
+	c := startCluster(t, group, 1)
+	c.growAndRestoreImages(group, "b1 b2 c1 c2")
+	c.leaseView = metadata.View{}
+	c.startNodes(group)
+	c.runFor(time.Second)
+	require.Positive(t, c.leaseView.LeaseUntil)
+	require.Len(t, c.leaseView.State.Members, 3)
+}

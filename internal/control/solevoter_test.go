@@ -86,28 +86,33 @@ func TestImageOfOnlyMemberIsRefutedAfterItHasLed(t *testing.T) {
 	c.waitUntil("MarkCaughtUp", c.isCaughtUp)
 }
 
+// growAndRestoreImages adds members to a cluster of group, stops all, and gives group its disks from before that.
+func (c *testCluster) growAndRestoreImages(group, added string) {
+	images := map[*testNode]*MemoryDisk{}
+	for _, node := range c.nodes {
+		images[node] = node.disk.Clone()
+	}
+	for name := range strings.FieldsSeq(added) {
+		member := &metadata.Member{Name: name, Group: name[:1]}
+		require.NoError(c.t, c.proposeCommand("a1", metadata.Command{AddMember: member}))
+		c.addNode(name)
+		c.startNodes(name)
+		c.waitUntil("the added member", c.isCaughtUp)
+		c.runFor(time.Second)
+	}
+	c.killNodes(group + " " + added)
+	for node, image := range images {
+		node.disk, node.view = image, metadata.View{}
+	}
+}
+
 // The images are a whole earlier cluster, so they pass each other's checks and take later Runs and terms.
 func TestImagesOfAnEarlierClusterAreRefutedAfterTheyHaveLed(t *testing.T) {
 	const group, added = "a1 a2 a3", "b1 b2 c1 c2"
 	for name, restartsGroup := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, group, 1)
-			images := map[*testNode]*MemoryDisk{}
-			for _, node := range c.nodes {
-				images[node] = node.disk.Clone()
-			}
-			for name := range strings.FieldsSeq(added) {
-				member := &metadata.Member{Name: name, Group: name[:1]}
-				require.NoError(t, c.proposeCommand("a1", metadata.Command{AddMember: member}))
-				c.addNode(name)
-				c.startNodes(name)
-				c.waitUntil("the added member", c.isCaughtUp)
-				c.runFor(time.Second)
-			}
-			c.killNodes(group + " " + added)
-			for node, image := range images {
-				node.disk, node.view = image, metadata.View{}
-			}
+			c.growAndRestoreImages(group, added)
 			for range 3 {
 				c.killNodes(group)
 				c.leaseView = metadata.View{}
@@ -124,8 +129,8 @@ func TestImagesOfAnEarlierClusterAreRefutedAfterTheyHaveLed(t *testing.T) {
 				c.leaseView = metadata.View{}
 				return c.eventCounts["disk_rejected"] == 3
 			})
-			for node := range images {
-				node.view = metadata.View{}
+			for name := range strings.FieldsSeq(group) {
+				c.getNode(name).view = metadata.View{}
 			}
 			c.waitUntil("new incarnations", func() bool { return c.isCaughtUp() && c.state.FindMember("a1").Incarnation > 1 })
 			require.Len(t, c.state.Members, 7)

@@ -51,15 +51,15 @@ func TestMassExpiryOnSlowLinksEndsAndLeavesWritesWorking(t *testing.T) {
 	})
 }
 
-// This expected failure asserts the remainder in journal/bug-f199-expiry-of-large-rows.md. Correct: every write succeeds.
-func TestKnownBugF199ExpiryOfVeryLargeRowsRefusesWrites(t *testing.T) {
-	s := newScenario(t, threeNodes)
+// requireRefusalDuringExpiry lets rowCount incompressible rows expire beside small writes, on a slow link of the leader.
+func (s *scenario) requireRefusalDuringExpiry(rowCount, valueBytes int) {
+	s.t.Helper()
 	s.output = nil
-	value := make([]byte, slowLinkRate/2) // Two copies take the leader's link one second.
+	value := make([]byte, valueBytes)
 	for i := range value {
 		value[i] = byte(s.random.IntN(256))
 	}
-	for index := range 4 {
+	for index := range rowCount {
 		put := newPut("sailings", fmt.Sprint(index), string(value))
 		put.TTLSeconds = 1
 		s.commitWrite("majority", put)
@@ -68,7 +68,16 @@ func TestKnownBugF199ExpiryOfVeryLargeRowsRefusesWrites(t *testing.T) {
 	s.network.limitUplink(s.findLeader(), slowLinkRate)
 	writes := s.runWrites("a3", "majority", 8*time.Second)
 	s.runFor(5 * time.Second)
-	require.True(t, slices.ContainsFunc(writes, func(write *call) bool { return write.hasError(api.CodeRefused) }))
+	require.True(s.t, slices.ContainsFunc(writes, func(write *call) bool { return write.hasError(api.CodeRefused) }))
+}
+
+// These expected failures assert the remainder in journal/bug-f199-expiry-of-large-rows.md. Correct: every write succeeds.
+func TestKnownBugF199ExpiryOfVeryLargeRowsRefusesWrites(t *testing.T) {
+	newScenario(t, threeNodes).requireRefusalDuringExpiry(4, slowLinkRate/2) // Two copies take the link one second.
+}
+
+func TestKnownBugF199ExpiryOfOneVeryLargeRowRefusesWrites(t *testing.T) {
+	newScenario(t, threeNodes).requireRefusalDuringExpiry(1, slowLinkRate) // Each copy takes the link one second.
 }
 
 func TestReportOfLostWritesOnSlowLinksEndsAndLeavesWritesWorking(t *testing.T) {
