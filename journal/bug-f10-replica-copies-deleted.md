@@ -26,5 +26,5 @@ have been read and written since.
 **Cost.** It needs cluster version 4. If the leader restarts before the failover ends, its `ASYNC` tables are now fenced briefly; for a second if a node is down and the leader had clients of its own.
 A `possible` record can follow a crash without any disk fault: a frame can reach a replica before the leader's fsync, and nothing tells the two apart.
 
-**Tests.** `internal/verify/sim/cases_untraced_rollback_test.go`. The oracle excuses a rollback only if neither an intact copy nor the acknowledging gateway is left.
+**Tests.** `TestRunningReplicaRestoresAWriteThatItsLeaderHasRolledBack` and the others of `internal/verify/sim/cases_untraced_rollback_test.go`. The oracle excuses a rollback only if neither an intact copy nor the acknowledging gateway is left.
 The fault suite fails on a `possible` record unless a data node has restarted or been declared lost.

@@ -9,4 +9,4 @@ copy missed a change for good.
 
 **Cost.** None.
 
-**Test.** The search's test in `internal/frontend/feed/cursor` checks the advice.
+**Test.** `TestSearchAdvisesAReloadOnlyIfEveryMemberLacksTheCursor` in `internal/frontend/feed/cursor` checks the advice.

@@ -7,4 +7,4 @@
 
 **Fix.** The ID's row precedes the record. If a report ends between them, `OUTCOME` says `lost`, which is true, and the list says that it is incomplete. It costs nothing.
 
-**Test.** The test of chunks in `internal/codec/lostwrite` requires that order. The seed passes at that commit with only this change.
+**Test.** `TestAssemblerReturnsOnlyWholeRecords` in `internal/codec/lostwrite` requires that order. The seed passes at that commit with only this change.

@@ -28,3 +28,4 @@ A node does not answer an unknown member before it has that member's membership.
 
 **Still open.** With their old configuration files the images serve until a member reaches them, for the reason given under F2. From reading, the same holds if an earlier member that missed the growth has kept running and ends their wait.
 Two images that were taken during the addition of a fifth data node are not covered either, if the only other member that they reach has missed its promotion: see [F177](bug-f177-unfinished-addition-blocks-restart.md).
+The expected failure is `TestKnownBugF157…` in `internal/control`.

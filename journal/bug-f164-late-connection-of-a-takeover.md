@@ -8,4 +8,4 @@
 
 **Fix.** Those of [F152](bug-f152-pipeline-of-conflicts.md) and [F25](bug-f25-held-attempt.md): the table is exact and holds no conflicts, and a write with an arrival time is always renewed.
 
-**Test.** That of F152.
+**Test.** That of F152, `TestFailedAttemptsAffectOtherRequestsOnlyOfTheirUserAndOnceForgotten` in `internal/engine/txn`.

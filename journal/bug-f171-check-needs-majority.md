@@ -7,3 +7,5 @@
 **Cause.** That is the design: a fence covers only the written tables, so a merge could apply the write on an outdated check ([clocks](clocks.md)). Only an old entry of the changelog said so.
 
 **Fix.** The guide to scopes says it. The code stays, since such a write is only stronger than its client asked, and its reply is true. **Cost.** None.
+
+**Test.** `TestDeposedLeaderWithStoppedClocksCommitsNoOutdatedCheck` in the simulator fails if such a transaction gets a table grant.

@@ -8,4 +8,4 @@
 
 **Fix.** The socket counts as emptied only after a short read of the socket itself. And a command counts as the last input only if TLS can hold no further record.
 
-**Test.** `TestReadThatLeavesInputInTheKernelDoesNotDrainTheSocket` in `internal/frontend/respserver` covers the socket. No Go test pauses a TLS router.
+**Test.** `TestLowerBoundOfAFullSocketAdvancesAndPrecedesItsInput` in `internal/frontend/arrival` covers the socket, since [F219](bug-f219-throttled-router.md) moved that code. No Go test pauses a TLS router.

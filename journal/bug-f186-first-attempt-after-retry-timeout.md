@@ -7,3 +7,5 @@
 **Cause.** The option limits repetitions, as its Go comment says. The guide said "no attempt".
 
 **Fix.** The guide now agrees with the comment. The code stays: a program that sets a tiny `RetryTimeout` to get exactly one attempt could otherwise never write. The context bounds a whole call. **Cost.** None.
+
+**Test.** `TestFirstAttemptFollowsAPositionThatOutlastsRetryTimeout` in `client`.

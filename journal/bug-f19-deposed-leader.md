@@ -25,5 +25,5 @@ the slowest `group_strict` write took 33.9 ms instead of under 7.5. So a local r
 bandwidth. `trust_clocks` keeps the earlier latency. A leader that is cut off accepts no write for the rest of its lease. No format changed.
 Throughput on real machines was not measured.
 
-**Tests.** `internal/verify/sim/cases_confirmation_test.go` has a stopped clock, a member that is cut off with the leader, a write without a receipt, and clocks that jump.
+**Tests.** `TestDeposedLeaderWithStoppedClocksLogsNoWriteUnderATableGrant` and the others of `internal/verify/sim/cases_confirmation_test.go` have a stopped clock, a member that is cut off with the leader, a write without a receipt, and clocks that jump.
 The oracle's and the history checker's excuses for late writes are deleted. Tests that got a sole copy by cutting the leader off now use `quorate fault stall-log`.

@@ -10,4 +10,4 @@
 
 **Cost.** A retry on such a connection gets `UNKNOWN` once, if its request failed on another connection since this one was last used.
 
-**Test.** `TestWriteFromARelayMayHaveWaitedSinceTheLastRead` in `internal/gateway`.
+**Test.** `TestWriteFromARelayWithoutMarksMayHaveWaitedSinceTheTakeover` in `internal/gateway`.

@@ -16,4 +16,5 @@ Now about every 64th does, and a pause may be twice the previous one, since an o
 **Still open.** The rare batch of two rows still refuses some writes. So does a single row that takes the link 500 ms or more, since the replicas then lag by that much.
 A delete carries its row's value for the change feed, so it cannot be smaller than the row.
 
-**Tests.** `batchsizer_test.go` in `internal/flow/pacing`. The expected failure is `TestKnownBugF199ExpiryOfVeryLargeRowsRefusesWrites` in the simulator.
+**Tests.** `batchsizer_test.go` in `internal/flow/pacing`. The expected failures are `TestKnownBugF199ExpiryOfVeryLargeRowsRefusesWrites` and `TestKnownBugF199ExpiryOfOneVeryLargeRowRefusesWrites` in the simulator.
+There, with two replicas, a single row refused none of 160 writes if each copy took the leader's link 500 ms, 11 at 750 ms, and 22 at 1 s.

@@ -33,5 +33,5 @@ A retry gets `UNKNOWN` once if further input follows it and it arrives on anothe
 So can a lone HTTPS retry that exactly fills the read buffer, such as one of 4,095 bytes, and an HTTP retry with a trailing CRLF.
 On real processes with TLS, the first case hit 42 of 75 immediate pipelined retries on an idle connection, and 0 of 24 after 100 ms. All 450 single retries over RESP and HTTPS committed, on the same, a new or an idle connection.
 
-**Tests.** `TestPipelinedWriteCountsFromTheLastPollThatFoundItsSocketEmpty` in `internal/frontend/respserver`, `TestSamplesDoNotAdvanceTheArrivalOfAWrite` in `internal/gateway`, and those of `internal/frontend/arrival`.
+**Tests.** `TestPipelinedWriteCountsFromTheLastPollThatFoundItsSocketEmpty` and `TestStartedConnectionIsWatchedUntilItCloses` in `internal/frontend/respserver`, `TestSamplesDoNotAdvanceTheArrivalOfAWrite` in `internal/gateway`, and those of `internal/frontend/arrival`.
 With the fix, 0 of 4,500 bookings committed in the throttled router. Bulk loads across a switchover, a chain of takeovers, and a rolling upgrade got only receipts.

@@ -14,4 +14,4 @@ If the right is back, or no leader answers within 2.5 s, the reply is `REFUSED`.
 
 **Cost.** One round trip before the error.
 
-**Tests.** `TestUndoneRevocationDeniesNoWaitingRead` in `respserver`, and `TestRouterThatCatchesUpDeniesNoReadByAnUndoneRevocation` in `tests/outdated`. The original script gave no `NOPERM` in 16 runs.
+**Tests.** `TestUndoneRevocationDeniesNoWaitingRead` and `TestRevocationEndsWaitingReads` in `respserver`, and `TestRouterThatCatchesUpDeniesNoReadByAnUndoneRevocation` in `tests/outdated`. The original script gave no `NOPERM` in 16 runs.

@@ -10,4 +10,5 @@ The manual said that rules count a node once it has caught up, and that a node c
 **Fix.** The manual now says so, with the ways out: restart the node, or `recover` from the first. In the test, `recover` kept all 150 rows. `status` already names the awaited node.
 The protocol is unchanged: a later promotion would shorten this interval, but two members need each other until a third has joined.
 
-**Test.** None was added, because only the manual changed.
+**Tests.** Only the manual changed, so they check its procedures: `TestClusterOfOneServesAgainAfterARestartOfItsJoiningMember` in the simulator,
+and `TestClusterOfTwoIsRecoveredFromItsFirstMember` in `internal/node`, whose second member has finished joining.

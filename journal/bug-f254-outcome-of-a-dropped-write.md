@@ -10,4 +10,4 @@
 
 **Cost.** A write that did time out, but lies within such a record, also gets `not_found`.
 
-**Test.** `TestPendingLossNamesADroppedWriteBelowTheFork` now checks `OUTCOME`. The reply to the resend has no test of its own.
+**Test.** `TestPendingLossNamesADroppedWriteBelowTheFork` now checks `OUTCOME`. `TestResendOfADroppedWriteThatALossNamesIsRefused` checks the reply to the resend. Both are in the simulator.

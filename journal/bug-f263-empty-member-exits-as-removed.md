@@ -10,4 +10,5 @@
 
 **Cost.** That start waits up to 1 s for any silent node.
 
-**Tests.** `TestMovedMemberJoinsEmptyBesideAForeignNodeAtItsFormerAddress` in `internal/node` covers the comparison, with a node of this release. The first two cases then passed on real processes, once and twice; the second has no test in this repository.
+**Tests.** `TestMovedMemberJoinsEmptyBesideAForeignNodeAtItsFormerAddress` in `internal/node` covers the comparison, with a node of this release. `TestReaddedNameJoinsAfterItHasHeardAnOutdatedPeerFirst` covers the second case.
+The first two cases also passed on real processes, once and twice.

@@ -9,4 +9,5 @@ Proposing the empty set instead was rejected: a repeated first proposal could co
 
 **Cost.** A write that would have been proven within that round trip is dropped, and named.
 
-**Test.** `TestSeedInWhichAProposalOfDroppedWritesIsOvertaken` in the simulator. It depends on the seed's random stream, so a change of the protocol can make it miss the case.
+**Tests.** `TestWriteThatIsProvenAfterItsProposalAsDroppedIsDropped` scripts the case in the simulator.
+`TestSeedInWhichAProposalOfDroppedWritesIsOvertaken` runs the seed, which a change of the protocol can make miss it.

@@ -9,7 +9,7 @@ plane and the commit rules were not reviewed. Each defect was found by reading, 
 | Effect | Cause | Fix | Test |
 |---|---|---|---|
 | An acknowledged value could never be read | A gateway selects a dictionary by table name. If the table was dropped and created again before the leader sequenced the write, the new table got a value whose dictionary was gone | The leader refuses a value whose dictionary is not its table's | `TestValueForADroppedTableIsNotWrittenToItsSuccessor` |
-| A `RANGE` could return half of a transaction | A scan that took its view during a drain laid the drained records over a later write-through batch. The staleness check compared only the newest generation | A view is also stale once its drain has ended | `TestScanAcrossWriteThroughSeesWholeBatches` |
+| A `RANGE` could return half of a transaction | A scan that took its view during a drain laid the drained records over a later write-through batch. The staleness check compared only the newest generation | A view is also stale once its drain has ended | `TestScanAcrossLaterDrainSeesWholeBatches` |
 | After about 6 minutes of writes, the row cache was emptied and the apply waited for a drain, every 10 s | Request ID expiry called `deleteSpan`, the write-through path. `discardSpan` was written for it, but had no caller. This also opened the window of the torn range every 10 s | Expiry discards its blocks at the next drain | `TestRequestExpiryKeepsTheRowCache` |
 | A `STALE` or `AFTER` read found a row absent | The replica had applied a table's drop, but its control state still mapped the name to that table. With a new table of that name, a client would miss its own write | The read goes to the leader | `TestLocalReadDoesNotFindADroppedTableEmpty` |
 | Without a leader, a gateway could hold 8 MiB for every connection | Its budget counted stored forms: 957 bytes for a compressible command that kept a 1 MiB buffer | It counts the buffer | `TestWaitingCommandsAreChargedBeforeCompression` |
@@ -96,7 +96,7 @@ keeps working, and no client's text that reaches a terminal or a page unescaped.
 | The simulator's oracle matched two messages, and would have skipped its checks after a rewording | It matches reason codes |
 
 The other checks that changed from messages to reason codes are as strict as before. `TestLinkHasOnlyTheRightsOfItsUser` follows a change
-of the product: a link may store a value with a damaged body, which `TestDamagedValueFailsOnlyTheReadsOfItsRow` covers.
+of the product: a link could then store a value with a damaged body. [F46](bug-f46-undecodable-value.md) ended that, which `TestDamagedValueIsRefused` covers.
 
 Fixed since: a successor that was paused before `Ready` [blocked later takeovers](router-takeover.md#a-paused-successor), and
 `upgrade status` showed the routers' IP addresses to any user.

@@ -130,7 +130,7 @@ The check of 0.1.0 listed 6 broken promises and 16 wrong replies or outages. Tha
 | A library's silent resend | `TestLostOrLateReplyChangesNoOutcome`, `TestConditionWithoutAnIDDoesNotRun` |
 | Null, repeated and ambiguous fields, flags and settings | `TestEveryInvalidFieldIsNamedInAnError`, `TestEveryFieldReachesTheBackend`, `TestIntegersAreDecimal`, `TestParseSize` |
 | A command under a mode that the client did not get | `TestNothingRunsUntilMultiEnds`, `TestSegmentationChangesNoReplyAndNoEffect` |
-| Access after a revocation | `TestRevokedUserGetsNoLaterRowFromANodeThatWasAway`, `TestDroppedTableLeavesNoRight` |
+| Access after a revocation | `TestRevokedUserGetsNoLaterRowFromANodeThatWasDisconnected`, `TestDroppedTableLeavesNoRight` |
 | Text of deleted rows | `TestDeletedRowsLeaveNoTextOnTheWitnessOrInLaterBackups` |
 | Positions shared by two restores | `TestCopiesOfOneClusterShareNoLaterPosition` |
 | Expiry that is postponed or dropped | `TestBusyCounterExpiresOnTime`, `TestExportAndImportKeepExpiryTimes` |

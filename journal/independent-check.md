@@ -324,7 +324,7 @@ nodes and three of seven; a model-written review found that. The recorded histor
 | 9844d67 | 288,000 | 0 | |
 | d31b929 | 144,000 | 1 | The oracle |
 | f943b06 | 144,000 | 1 | An acknowledged write that had read a suspended one was aborted |
-| 03ba470 | 480,000 | 1 | Open: [a sole holder that cannot catch up](inherited-writes.md#open) |
+| 03ba470 | 480,000 | 1 | Open: [a sole holder that cannot catch up](inherited-writes.md#a-sole-holder-that-loses-the-write-too) |
 
 The decisions' first version had passed 8,000 seeds, and 288,000 clean seeds did not show the last two faults. A change of the commit protocol needs a million.
 

@@ -17,7 +17,7 @@ that the fix adds was removed from the test first. Those marked *mutation* do no
 | A sole member's clock deletes rows early | 23b4e44 | `TestSoleMemberKeepsRowsAcrossRestartsWithWrongClock` |
 | Pools that time out get no goodput | 6f29687 | `TestPoolsRecoverFromOverload`, mutation |
 | One user's backlog holds another's writes | 6f29687 | `TestBacklogOfOneUserHoldsNoCallOfAnother`, mutation |
-| Handshakes starve established connections | 56f7bbc | `TestHandshakeOfAClientThatHasGoneDoesNoWork`. It covers the wasted handshakes; [recovery](overload.md) is still slow |
+| Handshakes starve established connections | 56f7bbc | `TestHandshakeOfAClientThatHasDisconnectedDoesNoWork`. It covers the wasted handshakes; [recovery](overload.md) is still slow |
 | Aborted overwrites have a quadratic cost | 634beac | `TestAbortsLeaveOneBlockerForEachKey`, mutation |
 | A lone node of its group leads | 784a85b | `TestElectionAvoidsAGroupThatCannotMeetItsFloor` |
 | A router repeats every consumer's command | 3a1dbee | `TestRouterBoundsTheCommandsThatItRelays` |
