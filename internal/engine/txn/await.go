@@ -27,7 +27,9 @@ func (s *Sequencer) resolvePosition(r *prefetchedRequest) (uint64, *api.Error) {
 	case r.isAborted && s.state.History.Contains(position) && s.state.MayBeLost(position):
 		return 0, api.Errorf(api.CodeLost,
 			"the write at %v had not committed in the backup that this cluster was restored from", position)
-	case r.isAborted && s.state.History.Contains(position) && s.state.IsLost(position):
+	// Under a fence the write may still be merged, although a loss record spans it.
+	case r.isAborted && s.state.History.Contains(position) && s.state.IsLost(position) &&
+		s.state.FindFence(position.Epoch) == nil:
 		return 0, api.Errorf(api.CodeLost, "the write at %v had not committed in the log that survived its epoch", position)
 	case s.state.History.Contains(position):
 		return position.Index, nil
