@@ -12,8 +12,9 @@ But the removal of a `Joining` member skipped every check for other changes. An 
 |---|---|
 | Let such a removal wait for every other change | Not built: two absent members would block each other's removal |
 | Let it wait for the last change of the data nodes | Not built: with four of nine nodes present, no majority of eight could complete the first removal |
-| **Let it wait for that change, if half of the earlier data nodes have joined** | Chosen. Fewer cannot have admitted a write. That many are a majority after one removal |
+| **Let it wait for that change, if half of the earlier data nodes have joined** | Chosen. Fewer cannot have admitted a write. That many are a majority after one removal, unless one is [the removed node](bug-f274-leaving-member-blocks-removals.md) |
 
 **Cost.** The second removal waits for one round of replication. If the nodes that have joined are too few for it because some have failed since, it waits until one of the others starts, with an empty disk if need be. No format changes; it needs cluster version 4, which every new restore has.
 
 **Tests.** `TestRemovalsBeforeTheFirstJoinDoNotCommitAWriteBelowItsFloor` and `TestRestoredClusterServesOnceItsAbsentMajorityIsRemoved` in the simulator.
+On real processes, a model-written test saw the write commit on four nodes before the fix, and the second removal refused after it.

@@ -235,11 +235,11 @@ func (s *State) CanPromote(member *Member) bool {
 }
 
 // canPromoteForRemoval reports whether a Leaving member may still have its first promotion. The grants of a restored
-// cluster name its members before they join, so the removal may need this one's copy of the log (topologychange.go).
+// cluster name its members before they join, so the removal may need this one's copy of its writes (topologychange.go).
 // It is never the second voter, because the disk check of a sole voter does not wait for it.
 func (s *State) canPromoteForRemoval(member *Member) bool {
 	isNamed := slices.ContainsFunc(s.ListOutdatedBaseRules(), func(rule scope.Rule) bool {
-		return rule.GetNodes().Contains(member.ID)
+		return rule.GetNodes().Contains(member.ID) && s.mayHaveAdmitted(rule)
 	})
 	return isNamed && s.GetVoters().Count() > 1 && s.GetClusterVersion() >= api.ClusterVersion4
 }

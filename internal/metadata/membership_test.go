@@ -29,3 +29,22 @@ func TestLeavingMemberOfRestoredClusterIsNeverTheSecondVoter(t *testing.T) {
 	s.ClusterVersion = api.ClusterVersion4 - 1
 	require.False(t, s.CanPromote(leaving), "a node of the previous release would ignore the promotion")
 }
+
+// Two of the five data nodes have joined, so no write was admitted, and a further removal is the way to a majority.
+func TestLeavingMemberThatStartsDoesNotBlockTheNextRemoval(t *testing.T) {
+	previous := newServingState(t)
+	s, err := NewRecoveredState("restored", previous.Members[:5], "a1", previous, api.Position{Epoch: 1, Index: 50})
+	require.NoError(t, err)
+	require.NoError(t, s.setLeader(&SetLeader{Epoch: 2, Reports: newReports(s, setA1, 50)}))
+	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s))))
+	for _, name := range []string{"a2", "b2"} {
+		require.NoError(t, s.joinMember(&JoinRequest{Name: name, Previous: s.FindMember(name).Incarnation, Token: 1}))
+	}
+	joined := s.FindMember("a2")
+	require.NoError(t, s.promoteMember(&MemberIncarnation{joined.ID, joined.Incarnation}))
+	require.NoError(t, s.confirmQuorum(&ConfirmQuorum{s.Epoch, s.PendingQuorumVersion}))
+	require.NoError(t, s.removeMember("b2"))
+
+	require.False(t, s.CanPromote(s.FindMember("b2")))
+	require.NoError(t, s.removeMember("b1"))
+}

@@ -19,7 +19,8 @@ func (s *State) checkTopologyIdle() error {
 		return nil
 	}
 	return retryableError{
-		errors.New("the last change of the data nodes is not complete: no majority holds the writes that preceded it"),
+		errors.New("the last change of the data nodes is not complete: no majority holds the writes that preceded it; " +
+			"start an absent data node, with an empty disk if its own is lost"),
 	}
 }
 
