@@ -134,7 +134,7 @@ func (e *exchange) readBody(source io.Reader) error {
 			return e.checkBodySize(int64(len(e.body)))
 		}
 		if err != nil {
-			return fmt.Errorf("read request body: %w", err)
+			return api.Errorf(api.CodeRefused, "read request body: %v", err) // The request itself may be valid.
 		}
 	}
 }
@@ -150,10 +150,14 @@ func (e *exchange) decodeBody(message any) error {
 		}
 		return strictjson.Decode(e.body, message)
 	})
-	if err != nil {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, e.request.Context().Err()):
+		return e.explainEarlyRefusal(api.Errorf(api.CodeRefused, "wait to decode the request body: %v", err), http.NoBody)
+	default:
 		return fmt.Errorf("invalid JSON request body: %w", err)
 	}
-	return nil
 }
 
 func (e *exchange) dropBody() {

@@ -1,11 +1,15 @@
 package httpapi
 
 import (
+	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -13,7 +17,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 func TestRefusalIsDefiniteOnlyWithoutAClientID(t *testing.T) {
@@ -58,6 +64,36 @@ func TestRefusalForTheInputBudgetFindsTheRequestID(t *testing.T) {
 	})
 	withinBudget := strings.Replace(putBody, `"v"`, `"`+strings.Repeat("v", budgetBytes-100)+`"`, 1)
 	assert.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/put", withinBudget).Code, "the budget is free again")
+}
+
+// ERR would say that no attempt of the request has taken effect.
+func TestUnreadableBodyOfAWriteIsUnknown(t *testing.T) {
+	root, _ := startHandler(t, nil)
+	for _, cause := range []error{context.Canceled, os.ErrDeadlineExceeded} {
+		for path, expectedStatus := range map[string]int{
+			"put": http.StatusGatewayTimeout, "get": http.StatusServiceUnavailable,
+		} {
+			body := io.MultiReader(strings.NewReader(`{"table": "t", "key": `), iotest.ErrReader(cause))
+			recorder := httptest.NewRecorder()
+			root.ServeHTTP(recorder, httptest.NewRequestWithContext(
+				t.Context(), http.MethodPost, "http://127.0.0.1/v1/"+path, body))
+			assert.Equal(t, expectedStatus, recorder.Code, recorder.Body.String())
+			assert.Contains(t, recorder.Body.String(), cause.Error())
+		}
+	}
+}
+
+func TestWriteWhoseWaitForADecoderEndsIsUnknown(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://127.0.0.1/v1/put", nil)
+	request.Pattern = putPattern
+	access, err := node.Server.GetAccess(auth.Identity{})
+	require.NoError(t, err)
+	e := &exchange{handler: &handler{}, request: request, access: access, body: make([]byte, largeMessageBytes+1)}
+	e.bodyHold = access.NewInputHold(func() {})
+	require.Equal(t, api.CodeUnknown, respserver.ConvertError(e.decodeBody(new(writeRequest))).Code)
 }
 
 func TestRefusalForTheConnectionLimitFindsTheRequestID(t *testing.T) {
