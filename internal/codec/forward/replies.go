@@ -144,14 +144,18 @@ func PeekReplies(payload []byte) (stream StreamID, sequenced uint64, isReset boo
 // DecodeReplies decodes and validates a batch. The result aliases payload.
 func DecodeReplies(payload []byte) (ReplyBatch, error) { return DecodeRepliesInto(payload, nil) }
 
-// DecodeRepliesInto is DecodeReplies that stores the responses in scratch if they fit its capacity.
-func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, error) {
-	reader := wire.NewReader(payload)
+// PeekReplyHeader returns an encoded batch without its Responses and Runs. It does not validate the batch.
+func PeekReplyHeader(payload []byte) (batch ReplyBatch, responseCount int) {
+	batch, responseCount, _ = readReplyHeader(wire.NewReader(payload)) // DecodeReplies reports the error.
+	return batch, responseCount
+}
+
+func readReplyHeader(reader *wire.Reader) (batch ReplyBatch, responseCount int, err error) {
 	stream, err := readHeader(reader)
 	if err != nil {
-		return ReplyBatch{}, err
+		return batch, 0, err
 	}
-	batch := ReplyBatch{Stream: stream, Sequence: reader.Uint(), Sequenced: reader.Uint()}
+	batch = ReplyBatch{Stream: stream, Sequence: reader.Uint(), Sequenced: reader.Uint()}
 	batch.Settled = reader.Uint()
 	batch.Credits = readCredits(reader)
 	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), UnloggedCount: reader.Uint()}
@@ -159,7 +163,17 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 	batch.Contact.WriteOutage = string(reader.Bytes())
 	readFlags(reader, &batch)
 	batch.Reset = reader.Bool()
-	batch.Responses = append(scratch[:0], make([]api.Response, reader.Count(minResponseBytes))...)
+	return batch, reader.Count(minResponseBytes), nil
+}
+
+// DecodeRepliesInto is DecodeReplies that stores the responses in scratch if they fit its capacity.
+func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, error) {
+	reader := wire.NewReader(payload)
+	batch, responseCount, err := readReplyHeader(reader)
+	if err != nil {
+		return ReplyBatch{}, err
+	}
+	batch.Responses = append(scratch[:0], make([]api.Response, responseCount)...)
 	previousRule := ""
 	for i := range batch.Responses {
 		response := &batch.Responses[i]

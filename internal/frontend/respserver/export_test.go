@@ -18,6 +18,9 @@ func (s *Server) GetLinkBytes() int { return s.links.budget.GetTotal() }
 // SetMaxRouterStreams must precede the first link.
 func (s *Server) SetMaxRouterStreams(count int) { s.links.streamBudget.Limit = count }
 
+// SetLinkClock must precede the first link.
+func (s *Server) SetLinkClock(getTime func() time.Time) { s.links.getTime = getTime }
+
 // ExpireRouterStreams runs on the loop, and acts as if duration had passed.
 func (s *Server) ExpireRouterStreams(duration time.Duration) {
 	s.links.expireStreams(s.readClock() + duration)

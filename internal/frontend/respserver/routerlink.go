@@ -23,8 +23,8 @@ import (
 )
 
 // This file holds a node's end of a router's link; see package routerlink. Any client can open one, so nothing in it is
-// trusted. routerrequests.go checks its requests, routerstreams.go accounts for what the leader holds of them, and
-// routerstate.go tells it about the cluster.
+// trusted. routerrequests.go checks its requests, routerstreams.go accounts for what the leader holds of them,
+// routerstate.go tells it about the cluster, and routerrevocation.go restricts it once its login has ended.
 
 const (
 	linkBufferBytes = 16 << 10
@@ -33,14 +33,12 @@ const (
 	linkBudgetBytes = 512 << 20
 	// smallMessageBytes fits a status query. A larger message needs a login, and a share of the budget.
 	smallMessageBytes = 512
-	// revokedLinkTimeout lets a revoked user's writes get their replies.
-	revokedLinkTimeout = 10 * time.Second
-	maxLinkProbeCount  = 64
+	maxLinkProbeCount = 64
 )
 
 var errLinkOverload = api.NewOverloadError("this user's routers have used their share of the node")
 
-// routerLinks belongs to the loop, except for budget and releases.
+// routerLinks belongs to the loop, except for budget, releases and getTime.
 type routerLinks struct {
 	releases  routerReleases
 	budget    fairshare.Budget
@@ -52,6 +50,8 @@ type routerLinks struct {
 	expireAt     host.Time
 	// view is the last of Server.SetView.
 	view metadata.View
+	// getTime is the clock of linkAccess.
+	getTime func() time.Time
 }
 
 func newRouterLinks() *routerLinks {
@@ -59,6 +59,7 @@ func newRouterLinks() *routerLinks {
 		budget: fairshare.Budget{Limit: linkBudgetBytes, HeadroomDivisor: 16},
 		open:   map[*routerLink]bool{}, streams: map[uint64]*routerStream{},
 		streamBudget: fairshare.Budget{Limit: maxRouterStreamCount, HeadroomDivisor: 1},
+		getTime:      time.Now,
 	}
 }
 
@@ -71,8 +72,7 @@ type routerLink struct {
 	// router is forward.StreamID.Router. It depends on the user, so no other user can replace the link's streams.
 	router     uint64
 	probeCount atomic.Int32
-	// authorizedAt is the time of the last message with a valid login. It belongs to the link's goroutine.
-	authorizedAt time.Time
+	access     linkAccess
 	// decodePacer belongs to the link's goroutine.
 	decodePacer inputPacer
 	// stream is nil until the first batch. The link's goroutine waits while the loop sets it.
@@ -135,12 +135,8 @@ func (l *routerLink) readMessages() error {
 		if err != nil {
 			return err
 		}
-		_, accessErr := l.server.GetAccess(l.identity)
-		needsLogin := header.Kind != routerlink.KindStatus || header.BodyBytes > smallMessageBytes
-		if accessErr == nil {
-			l.authorizedAt = time.Now()
-		} else if needsLogin && !l.wasRecentlyAuthorized() {
-			return accessErr
+		if err := l.checkHeader(header); err != nil {
+			return err
 		}
 		if err := l.readMessage(reader, header); err != nil {
 			return err
@@ -153,10 +149,6 @@ func (l *routerLink) readMessages() error {
 
 // reportProgress runs on the loop.
 func (l *routerLink) reportProgress() { l.enqueue(routerlink.KindProbe, routerlink.ProgressTag, nil) }
-
-func (l *routerLink) wasRecentlyAuthorized() bool {
-	return time.Since(l.authorizedAt) <= revokedLinkTimeout
-}
 
 func (l *routerLink) readMessage(reader *bufio.Reader, header routerlink.Header) error {
 	if header.BodyBytes > smallMessageBytes {

@@ -47,6 +47,10 @@ func (l *routerLink) decodeBatch(body []byte) (batch forward.RequestBatch, weigh
 }
 
 func (l *routerLink) checkBatch(batch *forward.RequestBatch) (byteLimit int, err error) {
+	// A router may resend a revoked read of a snapshot, which must not end the link under the writes that wait.
+	if l.access.isRestricted.Load() {
+		batch.Recycle()
+	}
 	// The router may have learned a dictionary from another node.
 	if !l.waitUntil(func() bool { return l.server.GetState().Version >= batch.StateVersion }) {
 		return 0, errStateLag
@@ -140,7 +144,9 @@ func (l *routerLink) forwardBatch(body []byte) error {
 		return err
 	}
 	reserved := reservedBatch{batch.Stream.Number, batch.Sequence, l.owner, weight + byteLimit, s.readClock()}
+	requestCount := len(batch.Requests)
 	s.config.PostAndRun(func() {
+		l.access.countRequests(reserved.streamNumber, requestCount)
 		l.stream.link = l
 		l.stream.unsequenced.PushBack(reserved)
 	})

@@ -117,7 +117,7 @@ func (l *routerLink) describeStatus(query *routerlink.StatusQuery) *routerlink.S
 	}
 	contactIndex := state.History.FindSharedIndex(openContact(state, query.SealedContact))
 	// Otherwise anyone could find the log's position by a search over the query's Contact.
-	if l.wasRecentlyAuthorized() {
+	if !l.access.isRestricted.Load() {
 		contactIndex = max(contactIndex, state.History.FindSharedIndex(query.Contact))
 	}
 	status.HasGap = contactIndex < stats.StaleIndex

@@ -7,7 +7,6 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/codec/forward"
-	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -75,7 +74,7 @@ func (r *routerLinks) forwardReplies(payload []byte) bool {
 		return id.Router != 0
 	}
 	if stream.link != nil {
-		stream.link.enqueue(routerlink.KindBatch, 0, payload)
+		stream.link.sendReplies(payload)
 	}
 	// A reset does not say that the leader has discarded the earlier batches.
 	if !isReset {
