@@ -57,7 +57,7 @@ func (s *State) setLeader(command *SetLeader) error {
 	})
 	s.updateFences(winner.coverage)
 	if command.RecordsTornLogs {
-		s.Losses = append(s.Losses, s.listTornLogLosses(previous, winner.Position.Index, winner.coverage)...)
+		s.recordTornLogLosses(previous, winner.Position.Index, winner.coverage)
 	}
 	s.updatePendingLosses(previous, winner.Position.Index, winner.coverage)
 	s.recordLostMerges()

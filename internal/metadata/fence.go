@@ -44,7 +44,8 @@ type Fence struct {
 	Offers map[api.NodeID]uint64 `json:",omitempty"`
 	// Undecided becomes that of the Loss.
 	Undecided UndecidedWrites `json:",omitzero"`
-	// HasPendingLoss says that the lift records Epoch's PendingLoss for the fenced tables.
+	// HasPendingLoss says that the lift records a possible loss for the fenced tables: Epoch's PendingLoss, or that of
+	// recordTornLogLosses.
 	HasPendingLoss bool `json:",omitempty"`
 }
 

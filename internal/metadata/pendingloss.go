@@ -122,7 +122,7 @@ func (s *State) findDoubtfulEpoch(coverage Coverage) uint64 {
 }
 
 // isMetByTornLogs reports whether the unaccounted nodes and all torn reporters meet the grant. It omits a reporter
-// whose log is proven complete, and a sole holder, for which listTornLogLosses adds the record.
+// whose log is proven complete, and a sole holder, for which recordTornLogLosses adds the record.
 func (g *Grant) isMetByTornLogs(coverage Coverage) bool {
 	torn := coverage.Torn & coverage.Uncertain &^ g.FindSoleHolders()
 	return g.Rule.IsMetBy(g.Eligible & (torn | ^coverage.Accounted))

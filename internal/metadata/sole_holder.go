@@ -7,10 +7,12 @@ import (
 )
 
 // One of two data nodes can meet a log grant alone. Its writes then need no table grant, so no fence would report them
-// after a torn append. No other node can have them either, so the failover itself records the loss.
+// after a torn append. So the failover itself records the loss, except for the fenced tables: a disk that has not
+// reported may hold writes above the fork, and only the lift knows which of them the merge has kept.
 
-// listTornLogLosses returns the loss records of a failover that cuts previous, the earlier history, at fork.
-func (s *State) listTornLogLosses(previous History, fork uint64, coverage Coverage) (losses []Loss) {
+// recordTornLogLosses follows a failover that cuts previous, the earlier history, at fork.
+func (s *State) recordTornLogLosses(previous History, fork uint64, coverage Coverage) {
+	isVersion4 := s.GetClusterVersion() >= api.ClusterVersion4
 	var lastEpoch uint64
 	for i := range s.Grants {
 		if grant := &s.Grants[i]; grant.IsLogGrant() && grant.FindSoleHolders()&coverage.Torn != 0 {
@@ -21,12 +23,16 @@ func (s *State) listTornLogLosses(previous History, fork uint64, coverage Covera
 		if end, _ := previous.FindEnd(start.Epoch); start.Epoch > lastEpoch || end <= fork {
 			continue
 		}
-		if tables := s.listTablesWithoutTornFence(start.Epoch, coverage); len(tables) > 0 {
-			isPossible := s.GetClusterVersion() >= api.ClusterVersion4
-			losses = append(losses, Loss{Epoch: start.Epoch, AfterIndex: fork, Tables: tables, IsPossible: isPossible})
+		tables := s.listTablesWithoutTornFence(start.Epoch, coverage)
+		if fence := s.FindFence(start.Epoch); fence != nil && isVersion4 {
+			fenced, tableCount := fence.GetTables(), len(tables)
+			tables = slices.DeleteFunc(tables, func(table api.TableID) bool { return slices.Contains(fenced, table) })
+			fence.HasPendingLoss = fence.HasPendingLoss || len(tables) < tableCount
+		}
+		if len(tables) > 0 {
+			s.Losses = append(s.Losses, Loss{Epoch: start.Epoch, AfterIndex: fork, Tables: tables, IsPossible: isVersion4})
 		}
 	}
-	return losses
 }
 
 // listTablesWithoutTornFence omits the tables for which the lift of epoch's fence will record the loss, after its

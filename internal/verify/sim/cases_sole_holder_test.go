@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // serveAlone stops b1's log, and waits until a1 meets a log grant by itself.
@@ -31,6 +33,49 @@ func TestDamagedLastRecordOfASoleHolderGetsALossRecord(t *testing.T) {
 	s.restartUntilLifted("a1")
 	s.waitForLeader(2)
 	s.requireError(api.CodeLost, s.startCall("b1", api.Request{Kind: api.KindAwait, Position: position}))
+}
+
+// The table's only grant does not rest on a1's torn append, but its fence merges a write above the fork from b1's disk.
+// a1 stops cleanly, so the failover leaves no metadata.PendingLoss.
+func TestLossRecordOfATornSoleHolderOmitsAMergedWrite(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	leader, replica := s.findNode("a1"), s.findNode("b1")
+	leader.setStalled(true, host.QueueLog)
+	position := s.commitWrite("ANY 1 (b) DEGRADE ON (timeout=10s) TO ASYNC", newPut("bookings", "k", "1")).Position
+	replica.kill()
+	replica.unmountDisk()
+	s.confineLog("a1")
+	replica.start()
+	s.requireCondition(func() bool {
+		return slices.ContainsFunc(s.state.Grants, func(grant metadata.Grant) bool {
+			return grant.IsLogGrant() && grant.FindSoleHolders().Contains(leader.slot)
+		})
+	})
+	leader.stopCleanly()
+	leader.disk.log.markTorn()
+	require.Less(t, leader.disk.log.getLast().Index, position.Index)
+	leader.setStalled(false, host.QueueLog)
+	s.network.removeAllFaults()
+	leader.start()
+	s.waitForLeader(2)
+	replica.mountDisk()
+	s.restartUntilLifted("b1")
+	s.requireValue("bookings", "k", "1")
+
+	afterIndexes := map[string][]uint64{}
+	for _, loss := range s.state.Losses {
+		for _, table := range loss.Tables {
+			name := s.state.GetTable(table).Name
+			afterIndexes[name] = append(afterIndexes[name], loss.AfterIndex)
+		}
+	}
+	fork := position.Index - 1
+	require.Equal(t, map[string][]uint64{"bookings": {position.Index}, "sailings": {fork}, "events": {fork}}, afterIndexes)
+}
+
+func TestSeedInWhichATornSoleHolderPrecedesAMerge(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, RunSeed(90016220, nil).Failure)
 }
 
 func TestCrashOfASoleHolderGetsNoLossRecord(t *testing.T) {
