@@ -3,6 +3,7 @@ package outdated_test
 import (
 	"bytes"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/cli/jsonl"
+	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
@@ -110,4 +112,70 @@ func TestRouterThatCatchesUpDeniesNoReadByAnUndoneRevocation(t *testing.T) {
 		f.injectFault("resume", router.Name)
 		require.Regexp(t, "^(REFUSED|$)", connection.readError())
 	}
+}
+
+func TestNodeThatMissedAGrantDeniesNoLargeWrite(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.createUser("root", adminRights)
+	f.createUser("loader", map[string]string{"bookings": "read"})
+	value := strings.Repeat("x", 1<<20)
+	sendLargeWrite := func(connection *rawConnection) {
+		_, err := connection.Write(resp.AppendCommand(nil,
+			"TXN", "ID", "load", "PUT", "bookings", "a", value, "PUT", "bookings", "b", value))
+		require.NoError(t, err)
+	}
+	denied, refused, delayed := f.dialAsUser(f.replica, "loader"), f.dialAsUser(f.replica, "loader"),
+		f.dialAsUser(f.replica, "loader")
+	sendLargeWrite(denied)
+	require.Regexp(t, "^ERR .*too large", denied.readError())
+
+	f.injectFault("partition", f.replica.Name)
+	_, err := f.database.AlterUser(t.Context(), client.User{Name: "loader", Rights: map[string]string{"bookings": "write"}})
+	require.NoError(t, err)
+	sendLargeWrite(refused)
+	require.Regexp(t, "^(REFUSED|UNKNOWN) .*may be outdated", refused.readError())
+	sendLargeWrite(delayed)
+	f.injectFault("heal")
+	require.Regexp(t, "^(REFUSED|UNKNOWN|$)", delayed.readError())
+}
+
+// recreateUserDuring gives the user app a new hash of its password, which f.replica misses because of fault. It returns
+// an earlier connection of app to f.replica.
+func (f *fixture) recreateUserDuring(fault string) *rawConnection {
+	f.t.Helper()
+	f.createUser("root", adminRights)
+	f.createUser("app", adminRights)
+	earlier := f.dialAsUser(f.replica, "app")
+	f.waitUntil("the replica reaches the leader", func() bool { return earlier.runLine("GET bookings k") == "" })
+	f.injectFault(fault, f.replica.Name)
+	_, err := f.database.DropUser(f.t.Context(), "app")
+	require.NoError(f.t, err)
+	f.createUser("app", adminRights)
+	return earlier
+}
+
+func TestLoginAtAPartitionedNodeEndsWithItsConnection(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	earlier := f.recreateUserDuring("partition")
+	require.Regexp(t, "^REFUSED", earlier.runLine("GET bookings k")) // The node has noticed the partition by then.
+	later := f.dialAsUser(f.replica, "app")
+	f.injectFault("heal")
+	f.waitUntil("the node has the new user", func() bool {
+		return f.dialAsUser(f.replica, "app").runLine("GET bookings k") == ""
+	})
+	require.Regexp(t, `^REFUSED .*\[reason=closing`, later.runLine("GET bookings k"))
+	_, err := later.reader.ReadValue()
+	require.ErrorIs(t, err, io.EOF)
+}
+
+// The leader denies the former hash, and the node relays that although the password is valid.
+func TestKnownBugF277LoginAtAnOutdatedNodeGetsNoAuthFromTheLeader(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.recreateUserDuring("stall-control")
+	errorText := f.dialAsUser(f.replica, "app").runLine("GET bookings k")
+	if strings.HasPrefix(errorText, "REFUSED") {
+		t.Log("the request did not reach the leader:", errorText)
+		return
+	}
+	require.Regexp(t, "^NOAUTH", errorText)
 }

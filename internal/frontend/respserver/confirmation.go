@@ -108,6 +108,11 @@ func (s *Server) ConfirmStatePeriodically(ctx context.Context) {
 	}
 }
 
+// isFollowingLeader reports whether the leader answers, and the state was not behind at the last confirmation.
+func (s *Server) isFollowingLeader(stats *Stats) bool {
+	return stats.HasContact && !stats.Leader.IsSilent && !s.confirmation.isBehind.Load()
+}
+
 // isStateRecent reports whether the node may serve its own data by its own users.
 func (s *Server) isStateRecent() bool {
 	age := s.readClock() - host.Time(s.confirmation.confirmedAt.Load())

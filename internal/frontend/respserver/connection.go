@@ -90,6 +90,9 @@ type connection struct {
 	// forwardedIdentity sent the last data command, if hasForwarded.
 	forwardedIdentity auth.Identity
 	hasForwarded      bool
+	// unconfirmedLoginAt is the time of a login at a node that did not reach the leader, until a confirmed state has
+	// accepted that login. Otherwise it is 0.
+	unconfirmedLoginAt host.Time
 	// hookContext is created by the first ADMIN, LOSSES or CHANGES.
 	hookContext context.Context
 	cancelHooks context.CancelFunc

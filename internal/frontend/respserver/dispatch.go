@@ -77,8 +77,15 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	} else if accessErr == nil && len(input) >= pooledBufferBytes && access.GetHighestRight() < auth.Write {
 		limits = readerLimits
 	}
-	if d.arguments, size, err = c.parser.Parse(input, limits, d.arguments); err != nil {
-		if accessErr != nil {
+	hasOutdatedLogin := c.hasOutdatedLogin()
+	d.arguments, size, err = c.parser.Parse(input, limits, d.arguments)
+	if err != nil && limits == readerLimits {
+		size, err = d.reviewReaderLimits(&access, input, err)
+	}
+	if err != nil {
+		if hasOutdatedLogin {
+			err = errOutdatedLogin
+		} else if accessErr != nil {
 			err = accessErr
 		}
 		d.publishCommands()
@@ -103,6 +110,9 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	switch {
 	case err != nil:
 		d.addResult(specification, nil, err)
+	case hasOutdatedLogin && !specification.allowsAnonymous:
+		d.addReply(nil, explainRejection(d.arguments, errOutdatedLogin))
+		d.closeConnection()
 	case c.insideMulti && !specification.runsInsideMulti:
 		d.addReply(nil, errInsideMulti)
 	case accessErr != nil && !specification.allowsAnonymous:
@@ -124,6 +134,22 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 		return size, errQuit
 	}
 	return size, nil
+}
+
+// reviewReaderLimits parses input within commandLimits if a confirmed state gives the user a write right. denial is the
+// parser's error under readerLimits.
+func (d *dispatcher) reviewReaderLimits(access *Access, input []byte, denial error) (size int, err error) {
+	c := d.connection
+	if d.arguments, size, err = c.parser.Parse(input, commandLimits, d.arguments); err != nil {
+		return 0, denial
+	}
+	d.prepareToBlock()
+	return size, access.reviewDenial(c.accepted.Context, d.readAt, denial, func() error {
+		if access.GetHighestRight() < auth.Write {
+			return denial
+		}
+		return nil
+	})
 }
 
 // closeConnection ends the connection after the reply to the current command.

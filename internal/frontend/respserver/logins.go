@@ -4,16 +4,43 @@ import (
 	"context"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // This file tells which passwords are in use.
+
+var errOutdatedLogin = api.Errorf(api.CodeRefused, "this node accepted the login while its users may have been "+
+	"outdated, and the user has changed: repeat the command on a new connection").WithReason(api.ErrorClosing)
 
 // setIdentity runs on the reader.
 func (c *connection) setIdentity(identity auth.Identity) {
 	c.server.authenticator.RecordUse(c.identity)
 	c.identity = identity
 	c.publishedIdentity.Store(&identity)
+	c.unconfirmedLoginAt = 0
+	if s := c.server; identity.Name != "" && s.config.Upstream == nil && !s.isFollowingLeader(new(s.GetStats())) {
+		c.unconfirmedLoginAt = s.readClock()
+	}
+}
+
+// hasOutdatedLogin reports whether the login has ended by a change that may have preceded it. Its password may still be
+// valid under another hash, so NOAUTH could be false. It runs on the reader.
+func (c *connection) hasOutdatedLogin() bool {
+	if c.unconfirmedLoginAt == 0 {
+		return false
+	}
+	s := c.server
+	isConfirmed := host.Time(s.confirmation.confirmedAt.Load()) > c.unconfirmedLoginAt // The state is read after it.
+	state := s.GetState()
+	switch {
+	case state == nil:
+	case s.authenticator.CheckIdentity(state, c.identity) != nil:
+		return state.FindUser(c.identity.Name) != nil
+	case isConfirmed:
+		c.unconfirmedLoginAt = 0
+	}
+	return false
 }
 
 // ListConnectedIdentities returns the logins of the open connections.

@@ -105,7 +105,7 @@ func (l *routerLink) describeStatus(query *routerlink.StatusQuery) *routerlink.S
 	status := &routerlink.Status{
 		NodeName: state.GetNodeName(stats.Self), IsLeader: state.Leader == stats.Self,
 		IsAuthorized: s.authenticator.CheckIdentity(state, l.identity) == nil,
-		HasContact:   stats.HasContact && !stats.Leader.IsSilent && !s.confirmation.isBehind.Load(),
+		HasContact:   s.isFollowingLeader(&stats),
 		WriteOutage:  stats.Leader.WriteOutage, MaxClientDelay: s.config.MaxInputAge,
 		MaxUnstampedWait: s.config.MaxUnstampedWait,
 	}
