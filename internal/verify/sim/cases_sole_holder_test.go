@@ -35,10 +35,10 @@ func TestDamagedLastRecordOfASoleHolderGetsALossRecord(t *testing.T) {
 	s.requireError(api.CodeLost, s.startCall("b1", api.Request{Kind: api.KindAwait, Position: position}))
 }
 
-// The table's only grant does not rest on a1's torn append, but its fence merges a write above the fork from b1's disk.
+// mergeAfterTornSoleHolder returns the index of a write of bookings, and the AfterIndex of each table's loss records.
+// The table's only grant does not rest on a1's torn append, but its fence merges that write from b1's disk.
 // a1 stops cleanly, so the failover leaves no metadata.PendingLoss.
-func TestLossRecordOfATornSoleHolderOmitsAMergedWrite(t *testing.T) {
-	s := newScenario(t, twoDataNodes)
+func (s *scenario) mergeAfterTornSoleHolder() (index uint64, afterIndexes map[string][]uint64) {
 	leader, replica := s.findNode("a1"), s.findNode("b1")
 	leader.setStalled(true, host.QueueLog)
 	position := s.commitWrite("ANY 1 (b) DEGRADE ON (timeout=10s) TO ASYNC", newPut("bookings", "k", "1")).Position
@@ -53,7 +53,7 @@ func TestLossRecordOfATornSoleHolderOmitsAMergedWrite(t *testing.T) {
 	})
 	leader.stopCleanly()
 	leader.disk.log.markTorn()
-	require.Less(t, leader.disk.log.getLast().Index, position.Index)
+	require.Less(s.t, leader.disk.log.getLast().Index, position.Index)
 	leader.setStalled(false, host.QueueLog)
 	s.network.removeAllFaults()
 	leader.start()
@@ -62,15 +62,27 @@ func TestLossRecordOfATornSoleHolderOmitsAMergedWrite(t *testing.T) {
 	s.restartUntilLifted("b1")
 	s.requireValue("bookings", "k", "1")
 
-	afterIndexes := map[string][]uint64{}
+	afterIndexes = map[string][]uint64{}
 	for _, loss := range s.state.Losses {
 		for _, table := range loss.Tables {
 			name := s.state.GetTable(table).Name
 			afterIndexes[name] = append(afterIndexes[name], loss.AfterIndex)
 		}
 	}
-	fork := position.Index - 1
-	require.Equal(t, map[string][]uint64{"bookings": {position.Index}, "sailings": {fork}, "events": {fork}}, afterIndexes)
+	return position.Index, afterIndexes
+}
+
+func TestLossRecordOfATornSoleHolderOmitsAMergedWrite(t *testing.T) {
+	index, afterIndexes := newScenario(t, twoDataNodes).mergeAfterTornSoleHolder()
+	fork := index - 1
+	require.Equal(t, map[string][]uint64{"bookings": {index}, "sailings": {fork}, "events": {fork}}, afterIndexes)
+}
+
+func TestKnownBugF273LossRecordNamesAMergedWriteBeforeFinalize(t *testing.T) {
+	s := newScenarioBeforeFinalize(t, twoDataNodes)
+	s.expectedChecker = CheckerLossRecord
+	index, afterIndexes := s.mergeAfterTornSoleHolder()
+	require.Contains(t, afterIndexes["bookings"], index-1)
 }
 
 func TestSeedInWhichATornSoleHolderPrecedesAMerge(t *testing.T) {
