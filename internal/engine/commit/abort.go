@@ -33,6 +33,7 @@ const (
 	causeCancellation abortCause = "before it was cancelled with CANCEL"
 	causeHandover     abortCause = "before the leader handed over"
 	causeSingleNode   abortCause = "because it waited for an earlier write, and now only one data node confirms"
+	causeRemoval      abortCause = "before a node that it needs was removed"
 	causeDependency   abortCause = "before a write that it had read was aborted"
 )
 
@@ -47,6 +48,18 @@ func (t *Tracker) AbortRevocable(now host.Time) {
 		}
 	}
 	t.abortExpired(causeHandover)
+}
+
+// abortUnsatisfiable aborts the writes that only their timeout could end. A retry gets the scope of the current members.
+func (t *Tracker) abortUnsatisfiable() {
+	for _, l := range t.waitQueues {
+		for i := 0; l.scope.isUnsatisfiable && i < l.waiting.Len(); i++ {
+			if write := l.waiting.At(i); write.State == Pending {
+				t.expired = append(t.expired, write)
+			}
+		}
+	}
+	t.abortExpired(causeRemoval)
 }
 
 // HasRevocableWrite reports whether a write under a revocable scope is unanswered.

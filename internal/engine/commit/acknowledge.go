@@ -53,6 +53,8 @@ func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 	switch {
 	case transaction.isDue && transaction.State == Committed:
 		t.sendReceipt(transaction)
+	case l.scope.isUnsatisfiable && !transaction.isDue:
+		t.failReceipt(transaction, causeRemoval) // abortUnsatisfiable has left no Pending write in l.waiting.
 	case t.now < deadline:
 		t.deadline = min(t.deadline, deadline)
 		return false
@@ -60,11 +62,14 @@ func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 		t.expired = append(t.expired, transaction)
 	default:
 		t.host.CountEvent("receipt_timeout")
-		t.startResponse(transaction).Error = api.Errorf(api.CodeUnknown,
-			"the write at %v has not met %s within the scope's timeout",
-			transaction.Version, l.scope.GetFloor())
+		t.failReceipt(transaction, causeTimeout)
 	}
 	return true
+}
+
+func (t *Tracker) failReceipt(transaction *Transaction, cause abortCause) {
+	t.startResponse(transaction).Error = api.Errorf(api.CodeUnknown, "the write at %v has not met %s %s",
+		transaction.Version, transaction.waitQueue.scope.GetFloor(), cause)
 }
 
 func (t *Tracker) recordMetStep(transaction *Transaction, step int, index uint64) {

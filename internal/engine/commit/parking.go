@@ -87,7 +87,7 @@ func (l *waitQueue) unparkAwait(await *Transaction) {
 // wakeAwaits returns to l.awaits those whose timer has ended or changed, or whose step in force is met.
 func (l *waitQueue) wakeAwaits(now host.Time) {
 	p := &l.parked
-	hasNewTimers := p.forcedStep != l.scope.forcedStep || p.forcedAt != l.scope.forcedAt
+	hasNewTimers := p.forcedStep != l.scope.forcedStep || p.forcedAt != l.scope.forcedAt || l.scope.isUnsatisfiable
 	p.forcedStep = l.scope.forcedStep
 	p.forcedAt = l.scope.forcedAt
 	if p.isEmpty() {

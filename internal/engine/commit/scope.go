@@ -2,6 +2,7 @@ package commit
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +38,8 @@ type Scope struct {
 	waitQueueWithoutTables *waitQueue
 	// passCount numbers the Tracker's pass in which the steps' indexes were computed.
 	passCount uint64
+	// isUnsatisfiable says that each step needs a node that has been removed since the steps were compiled.
+	isUnsatisfiable bool
 	// forcedStep has been in force for every transaction since forcedAt. forcedReason outlasts it.
 	forcedStep   int
 	forcedAt     host.Time
@@ -135,6 +138,8 @@ func (s *Scope) updateIndexes(t *Tracker) {
 		return
 	}
 	s.passCount = t.passCount
+	s.isUnsatisfiable = s.nodes&^t.Nodes != 0 &&
+		!slices.ContainsFunc(s.steps, func(candidate step) bool { return candidate.Rule.IsMetBy(t.Nodes) })
 	for i := range s.steps {
 		definition := &s.steps[i]
 		definition.ruleIndex = definition.Rule.FindIndex(t.durable, ^api.NodeSet(0))

@@ -256,6 +256,7 @@ func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 	t.resolveAborts()
 	t.resolveOutcomes()
 	t.commitReady()
+	t.abortUnsatisfiable()
 	t.waitQueues = slices.DeleteFunc(t.waitQueues, func(l *waitQueue) bool {
 		t.acknowledgeDue(l)
 		isObsolete := l.scope.IsRemoved && l.lastIndex <= t.grants.SafeIndex

@@ -39,6 +39,7 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, host: hosttest.New(), store: opened, grants: &commit.Grants{StampedIndex: math.MaxUint64}}
 	f.tracker = commit.NewTracker(f.host, f.grants, &f.durable, &f.durable, nil)
+	f.tracker.Nodes = api.NodeSet(0).With(0)
 	f.sequencer = NewSequencer(f.host, opened, nil, f, f.tracker,
 		monitor.New(monitor.Options{}, f.host.Time, replicastate.NewTracker(f.host.Time, 1)), 1<<20)
 	f.sequencer.SetState(&metadata.State{
