@@ -37,6 +37,11 @@ func (f *Feed) findStart(ctx context.Context, request *api.ChangesRequest) (api.
 // findPresentPosition returns an applied position that follows every write that was acknowledged before the call, and
 // precedes every write that is sent after it. The node's applied position alone may precede the former.
 func (f *Feed) findPresentPosition(ctx context.Context) (api.Position, error) {
+	// A deposed leader whose clocks have stopped still answers KindPosition, but not this. The gateway never returns to
+	// an earlier epoch, so the position is from the confirmed leader or a successor.
+	if _, err := f.cluster.Execute(ctx, &api.Request{Kind: api.KindStateVersion}); err != nil {
+		return api.Position{}, err
+	}
 	response, err := f.cluster.Execute(ctx, &api.Request{Kind: api.KindPosition})
 	if err != nil {
 		return api.Position{}, err
