@@ -1,7 +1,9 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -82,4 +84,37 @@ func TestFailedWriteToStandardOutputFailsTheCommand(t *testing.T) {
 		require.Error(t, command.Run(), commandLine)
 		assert.Contains(t, diagnostics.String(), "/dev/stdout", commandLine)
 	}
+}
+
+// blockingWriter discards its input after a call of wait.
+type blockingWriter struct{ wait func() }
+
+func (w blockingWriter) Write(data []byte) (int, error) {
+	w.wait()
+	return len(data), nil
+}
+
+func TestExportNamesTheRefusedRenewalOfItsExpiredSnapshot(t *testing.T) {
+	c := startCluster(t)
+	// The first page is the first row, which exceeds the export's output buffer.
+	for _, key := range []string{"first", "second"} {
+		c.withInput(strings.Repeat("v", 1<<20)).runCommand("put", "bookings", key, "-")
+	}
+	waitUntil(t, func() bool {
+		_, err := c.database.TakeSnapshot(t.Context(), time.Hour)
+		return err != nil && strings.Contains(err.Error(), "this user's share")
+	})
+	snapshot, err := c.database.TakeSnapshot(t.Context(), 10*time.Second)
+	require.NoError(t, err)
+	readOptions := client.ReadOptions{At: snapshot.ID}
+	output := blockingWriter{func() {
+		waitUntil(t, func() bool {
+			_, err := c.database.Get(t.Context(), "bookings", "absent", readOptions)
+			return errors.Is(err, client.ErrLost)
+		})
+	}}
+	_, err = jsonl.Export(t.Context(), c.database, output,
+		jsonl.ExportOptions{Tables: []string{"bookings"}, Read: readOptions, Progress: io.Discard})
+	require.ErrorIs(t, err, client.ErrLost)
+	require.ErrorContains(t, err, "this user's share")
 }

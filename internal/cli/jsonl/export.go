@@ -53,8 +53,17 @@ func Export(
 		return result, err
 	}
 	renewalCtx, stopRenewal := context.WithCancel(ctx)
-	defer stopRenewal()
-	go renewSnapshot(renewalCtx, source, options.Read.At, hasSnapshot)
+	renewalResult := make(chan error, 1)
+	go func(id string) { renewalResult <- renewSnapshot(renewalCtx, source, id, hasSnapshot) }(options.Read.At)
+	defer func() {
+		stopRenewal()
+		if !errors.Is(err, client.ErrLost) {
+			return
+		}
+		if renewalErr := <-renewalResult; renewalErr != nil {
+			err = fmt.Errorf("%w; the snapshot's renewal had failed: %w", err, renewalErr)
+		}
+	}()
 	if hasSnapshot && !hasTables {
 		if options.Tables, err = omitNewerTables(ctx, source, options); err != nil {
 			return result, err
@@ -201,13 +210,17 @@ func (t throttle) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// renewSnapshot runs until ctx ends. If the renewals fail, the next page after the expiry reports that.
-// isDue says that the snapshot's remaining time is unknown.
-func renewSnapshot(ctx context.Context, source *client.Client, id string, isDue bool) {
+// renewSnapshot runs until ctx ends. It returns the last failure since the last success, which explains an expiry. A
+// failure does not end the export, which may finish in time. isDue says that the snapshot's remaining time is unknown.
+func renewSnapshot(ctx context.Context, source *client.Client, id string, isDue bool) (lastErr error) {
 	const renewalInterval = 10 * time.Second
 	for ; isDue || sleep.For(ctx, renewalInterval); isDue = false {
-		_, _ = source.RenewSnapshot(ctx, id, api.DefaultSnapshotTTL)
+		_, err := source.RenewSnapshot(ctx, id, api.DefaultSnapshotTTL)
+		if ctx.Err() == nil && !errors.Is(err, client.ErrLost) {
+			lastErr = err
+		}
 	}
+	return lastErr
 }
 
 func convertRow(exported *client.Row, readTime time.Time) storedvalue.Value {
