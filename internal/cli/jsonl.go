@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/cli/console"
 	"github.com/tervola/quorate/internal/cli/jsonl"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/config"
@@ -29,7 +30,8 @@ func (c *ImportCommand) Run(ctx context.Context, s *session) error {
 		totalBytes = info.Size()
 	}
 	bar := s.NewProgressBar("Importing", totalBytes)
-	result, err := jsonl.Import(ctx, s.Client, io.TeeReader(c.File, bar), jsonl.ImportOptions{
+	input := io.TeeReader(console.NewInterruptibleReader(ctx, c.File), bar)
+	result, err := jsonl.Import(ctx, s.Client, input, jsonl.ImportOptions{
 		Table: c.Table, Scope: c.Scope, StartLine: int(c.StartLine),
 	})
 	return errors.Join(err, bar.Finish(), s.PrintImport(result))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
 
@@ -13,9 +14,11 @@ type userResetPasswordCommand struct {
 	DataDir string `required:"" placeholder:"D" help:"The data directory of any one stopped member."`
 }
 
-func (c *userResetPasswordCommand) Run() error {
+func (c *userResetPasswordCommand) Run(ctx context.Context) error {
 	terminal := console.Console{Output: os.Stdout, Diagnostics: os.Stderr}
-	err := node.RequestPasswordReset(c.DataDir, c.Name, func() (string, error) { return terminal.ReadPassword(os.Stdin) })
+	err := node.RequestPasswordReset(c.DataDir, c.Name, func() (string, error) {
+		return terminal.ReadPassword(ctx, os.Stdin)
+	})
 	if err == nil {
 		_, err = fmt.Fprintln(os.Stderr, "Start the node. The password changes once it reaches a majority of the members.")
 	}

@@ -37,7 +37,7 @@ type (
 )
 
 func (c *userCreateCommand) Run(ctx context.Context, s *session) error {
-	password, err := s.ReadPassword(os.Stdin)
+	password, err := s.ReadPassword(ctx, os.Stdin)
 	if err != nil {
 		return err
 	}
@@ -49,9 +49,9 @@ func (c *userCreateCommand) Run(ctx context.Context, s *session) error {
 func (c *userAlterCommand) Run(ctx context.Context, s *session) (err error) {
 	user := client.User{Name: c.Name, Rights: c.Rights, DropOldPassword: c.DropOldPassword}
 	if c.SetPassword {
-		user.Password, err = s.ReadPassword(os.Stdin)
+		user.Password, err = s.ReadPassword(ctx, os.Stdin)
 	} else if c.AddPassword {
-		user.AddPassword, err = s.ReadPassword(os.Stdin)
+		user.AddPassword, err = s.ReadPassword(ctx, os.Stdin)
 	}
 	if err != nil {
 		return err

@@ -103,7 +103,7 @@ type PutCommand struct {
 func (c *PutCommand) Run(ctx context.Context, s *session) (err error) {
 	value := []byte(c.Value)
 	if c.Value == "-" {
-		if value, err = console.ReadValue(os.Stdin); err != nil {
+		if value, err = console.ReadValue(ctx, os.Stdin); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package console
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,8 +18,8 @@ import (
 )
 
 // ReadValue reads all of input as one value.
-func ReadValue(input io.Reader) ([]byte, error) {
-	value, err := io.ReadAll(io.LimitReader(input, api.MaxValueBytes+1))
+func ReadValue(ctx context.Context, input io.Reader) ([]byte, error) {
+	value, err := io.ReadAll(io.LimitReader(NewInterruptibleReader(ctx, input), api.MaxValueBytes+1))
 	if len(value) > api.MaxValueBytes {
 		return nil, fmt.Errorf("input is too large: it exceeds the limit of %d bytes", api.MaxValueBytes)
 	}
@@ -26,20 +27,26 @@ func ReadValue(input io.Reader) ([]byte, error) {
 }
 
 // ReadPassword prompts twice without echo on a terminal. Otherwise it reads the one line of input that is not blank.
-func (c *Console) ReadPassword(input *os.File) (string, error) {
+func (c *Console) ReadPassword(ctx context.Context, input *os.File) (string, error) {
 	if !isTerminal(input) {
-		data, err := ReadValue(input)
+		data, err := ReadValue(ctx, input)
 		if err != nil {
 			return "", err
 		}
 		return parsePassword(data)
 	}
+	descriptor := int(input.Fd())
+	state, err := term.GetState(descriptor)
+	if err != nil {
+		return "", err
+	}
 	var typed [2][]byte
 	for i, prompt := range []string{"New password:", "Repeat it:"} {
 		c.printNote("%s", prompt)
-		line, err := term.ReadPassword(int(input.Fd()))
+		line, err := readUntilDone(ctx, func() ([]byte, error) { return term.ReadPassword(descriptor) })
 		if err != nil {
-			return "", err
+			// An abandoned term.ReadPassword leaves the echo off.
+			return "", errors.Join(err, term.Restore(descriptor, state))
 		}
 		typed[i] = line
 	}

@@ -100,6 +100,10 @@ func (i *importer) importLines(ctx context.Context, input io.Reader) error {
 	scanner.Buffer(nil, maxLineBytes)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
+		if ctx.Err() != nil {
+			// After an interrupted read, the scanner returns the incomplete line.
+			return fmt.Errorf("line %d: %w", lineNumber, context.Cause(ctx))
+		}
 		if line := bytes.TrimSpace(scanner.Bytes()); lineNumber >= i.result.FirstLine && len(line) > 0 {
 			if err := i.importLine(ctx, lineNumber, line); err != nil {
 				return err
