@@ -59,6 +59,7 @@ func (h catalogHistory) deriveState(
 	state.LastDictionary = latest.LastDictionary
 	isLater := func(loss metadata.Loss) bool { return loss.Epoch >= logged.GetApplied().Epoch }
 	state.Losses = slices.DeleteFunc(slices.Clone(latest.Losses), isLater)
+	state.PendingLosses, state.LossChecks = latest.PendingLosses, latest.LossChecks
 	state.Fences = h.listFences(offset, logged, live)
 	state.Tables = nil
 	for _, id := range live {

@@ -73,6 +73,7 @@ func (r *Recovery) planLosses() error {
 	})
 	r.addLiftedFences(fenced)
 	tailLosses := listTailLosses(r.State, r.Position)
+	r.hasPendingLoss = r.State.FindPendingLoss(r.Position.Epoch) != nil
 	r.addPendingLosses(tailLosses)
 	for i := range r.State.Fences {
 		if err := r.planMerge(&r.State.Fences[i]); err != nil {
@@ -86,20 +87,6 @@ func (r *Recovery) planLosses() error {
 	}
 	r.Losses = slices.Concat(r.Losses, possible, tailLosses)
 	return r.addSkippedLosses(r.holder.store, r.State, r.State.ListUnexaminedEpochs())
-}
-
-// addPendingLosses records the losses that a failover has left pending, unless tailLosses or the recovered log has their
-// writes.
-func (r *Recovery) addPendingLosses(tailLosses []metadata.Loss) {
-	r.hasPendingLoss = r.State.FindPendingLoss(r.Position.Epoch) != nil
-	r.State.Fences = slices.Clone(r.State.Fences)
-	for _, loss := range r.State.TakePendingLosses() {
-		isInTail := slices.ContainsFunc(tailLosses, func(tail metadata.Loss) bool { return tail.Epoch == loss.Epoch })
-		// Only the next epoch's first frame drops the writes below the fork.
-		if (loss.LastIndex == 0 && !isInTail) || (loss.LastIndex != 0 && loss.Epoch < r.Position.Epoch) {
-			r.Losses = append(r.Losses, loss)
-		}
-	}
 }
 
 // readLoggedCatalog returns the log's catalog at Position, and the last known logentry.Header.CatalogSequence. A replica

@@ -147,7 +147,9 @@ func (in *input) loadState(ctx context.Context, data *kvstore.Store, result *Res
 			return err
 		}
 	}
+	tailLosses := listTailLosses(result.State, result.Position)
+	result.addPendingLosses(tailLosses)
 	losses, err := listFenceLosses(data, result.State.Fences)
-	result.Losses = slices.Concat(losses, listTailLosses(result.State, result.Position), result.Losses)
+	result.Losses = slices.Concat(losses, tailLosses, result.Losses)
 	return err
 }
