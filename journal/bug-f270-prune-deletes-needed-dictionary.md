@@ -7,8 +7,8 @@ An `export` within `--keep` had 1,501 rows before `prune`, and failed afterwards
 
 **Cause.** `prune` deleted every catalog below the oldest kept backup's, as if that backup or a later catalog had every dictionary.
 
-**Fix.** It stops at the last catalog that has a dictionary of one of that backup's tables which neither the backup nor a later catalog has. Keeping only that object would leave a hole in the chain, which the archiver takes for missed dictionaries.
+**Fix.** It stops at the last catalog that has a dictionary of one of that backup's tables which no later catalog has. The first fix skipped the dictionaries of that backup itself, and a second test showed that a later backup can omit them. Keeping only that object would leave a hole in the chain, which the archiver takes for missed dictionaries.
 
-**Cost.** `prune` reads each catalog once. In that case, earlier catalogs stay until the oldest kept backup follows the table's drop.
+**Cost.** `prune` reads each catalog once. If a table was dropped, its last catalog and the later ones stay until the oldest kept backup follows the table's drop.
 
 **Test.** `TestArchiveGetsTheDictionaryOfANodeThatWasSilent` in `internal/storage/archive`. The original script exports all rows.

@@ -43,11 +43,11 @@ func (a *Archive) FindDictionary(ctx context.Context, table api.TableID, id uint
 }
 
 // findOldestDictionaryVersion returns the highest version, up to that of state, from which on objects have every
-// dictionary of state's tables that state omits. FindDictionary may need those for a replay that starts with state.
+// dictionary of state's tables. The backup with state, or a later one, may omit one that FindDictionary then needs.
 func (a *Archive) findOldestDictionaryVersion(
 	ctx context.Context, objects []catalogObject, state *metadata.State,
 ) (uint64, error) {
-	version, checker := state.Version, newDictionaryChecker(state)
+	version, checker := state.Version, newDictionaryChecker(&metadata.State{})
 	for _, object := range slices.Backward(objects) {
 		catalog, err := a.readCatalogObject(ctx, object)
 		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrGap) {

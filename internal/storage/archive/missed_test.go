@@ -152,14 +152,16 @@ func TestArchiveGetsTheDictionaryOfANodeThatWasSilent(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, &dictionary, found)
 
-			// A backup that has the table can omit its dictionary, which a later entry may still use.
-			backupState := *dropped
-			backupState.Tables = []metadata.Table{{ID: 1}}
-			_, err = f.Prune(t.Context(), f.mocks[0].getLeaderIndex()-20, &backupState, false)
-			require.NoError(t, err)
-			found, err = f.FindDictionary(t.Context(), 1, dictionary.ID)
-			require.NoError(t, err)
-			require.Equal(t, &dictionary, found, "Prune keeps the supplement")
+			// This backup or a later one can omit the table's dictionary, which a later entry may still use.
+			for _, tables := range [][]metadata.Table{{{ID: 1}}, trained.Tables} {
+				backupState := *dropped
+				backupState.Tables = tables
+				_, err = f.Prune(t.Context(), f.mocks[0].getLeaderIndex()-20, &backupState, false)
+				require.NoError(t, err)
+				found, err = f.FindDictionary(t.Context(), 1, dictionary.ID)
+				require.NoError(t, err)
+				require.Equal(t, &dictionary, found, "Prune keeps the supplement")
+			}
 
 			_, err = f.Prune(t.Context(), f.mocks[0].getLeaderIndex()-20, dropped, false)
 			require.NoError(t, err)
