@@ -11,7 +11,7 @@ The router's client got `UNKNOWN` for a committed write, and could not resend it
 
 | Risk | Answer |
 |---|---|
-| The revoked user sends new requests, or prolongs the link with them | After the first 10 s the node removes the requests from each batch. Ending the link instead would lose receipts, because a router resends a waiting read of a snapshot |
+| The revoked user sends new requests, or prolongs the link with them | After the first 10 s the node removes the reads from each batch, and [any other request ends the link](bug-f286-removed-write-gets-no-reply.md). Ending it at a read would lose receipts, because a router resends a waiting read of a snapshot |
 | Replies to empty batches show the log's position | The node removes it, as a leader that is not serving does |
 | The leader never answers a request that follows a deferral, so the count can stay positive | The link ends 18 minutes after the revocation at the latest. An exact count would need every reply decoded on the leader's loop. A router closes the link itself after its last call |
 | Requests are in transit at the revocation, and the last receipt is when the count reaches 0 | The 10 s remain for both |

@@ -47,9 +47,8 @@ func (l *routerLink) decodeBatch(body []byte) (batch forward.RequestBatch, weigh
 }
 
 func (l *routerLink) checkBatch(batch *forward.RequestBatch) (byteLimit int, err error) {
-	// A router may resend a revoked read of a snapshot, which must not end the link under the writes that wait.
-	if l.access.isRestricted.Load() {
-		batch.Recycle()
+	if err := l.access.restrictBatch(batch); err != nil {
+		return 0, err
 	}
 	// The router may have learned a dictionary from another node.
 	if !l.waitUntil(func() bool { return l.server.GetState().Version >= batch.StateVersion }) {

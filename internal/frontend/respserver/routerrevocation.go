@@ -1,9 +1,12 @@
 package respserver
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/scope"
@@ -14,7 +17,7 @@ import (
 //
 //  1. For revokedLinkTimeout it works as before, and the leader denies the requests that were in transit.
 //  2. While the leader owes its stream a response, it may send batches, which keep that stream open. The leader gets
-//     them without their requests.
+//     them without their reads, and any other request ends the link.
 //  3. It may send only status queries, like a link that never had a login.
 
 const (
@@ -57,6 +60,19 @@ func (l *routerLink) checkHeader(header routerlink.Header) error {
 	default:
 		return accessErr
 	}
+	return nil
+}
+
+// restrictBatch removes the reads from a batch of the second phase: a router may resend one of a snapshot, and ends it
+// itself. It awaits the reply to any other request until the link ends, so that gets an error.
+func (a *linkAccess) restrictBatch(batch *forward.RequestBatch) error {
+	if !a.isRestricted.Load() {
+		return nil
+	}
+	if slices.ContainsFunc(batch.Requests, func(request api.Request) bool { return !request.Kind.IsRead() }) {
+		return errors.New("the link's login has ended, and its batch has a request that is no read")
+	}
+	batch.Recycle()
 	return nil
 }
 

@@ -124,13 +124,20 @@ func TestRevokedLinkEndsOnceNoResponseIsExpected(t *testing.T) {
 	}
 }
 
+// A router waits for a write's reply until its link ends.
+func TestRevokedLinkThatAwaitsResponsesEndsAtAWrite(t *testing.T) {
+	t.Parallel()
+	l := openRevokedLink(t)
+	require.True(t, l.sendEmptyBatchAfter(time.Minute))
+	require.Zero(t, l.sendBatch(l.stream.Number, newStoredWrite("t", nil)))
+}
+
 func TestRevokedLinkThatAwaitsResponsesPassesNoRequest(t *testing.T) {
 	t.Parallel()
 	l := openRevokedLink(t)
 	require.True(t, l.sendEmptyBatchAfter(time.Minute))
-	batch := forward.RequestBatch{
-		Stream: forward.StreamID{Number: 1}, Sequence: 7, Requests: []api.Request{newStoredWrite("t", make([]byte, 1000))},
-	}
+	read := api.Request{Kind: api.KindGet, Table: []byte("t"), Key: make([]byte, 1000), ReplyByteLimit: 1}
+	batch := forward.RequestBatch{Stream: forward.StreamID{Number: 1}, Sequence: 7, Requests: []api.Request{read}}
 	l.sendText(string(routerlink.AppendMessage(nil, routerlink.KindBatch, 0, forward.EncodeRequests(&batch))))
 	var payload []byte
 	select {
