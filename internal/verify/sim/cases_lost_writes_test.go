@@ -170,3 +170,28 @@ func TestLostWriteListNamesAWriteThatOnlyAQueryHasAcknowledged(t *testing.T) {
 		})
 	}
 }
+
+// A fence refuses every resend of a lost write, but admits a write with the same ID to another table. Once that is
+// forgotten, OUTCOME must not turn from committed to lost.
+func TestForgottenIDIsLostUnlessItWasReusedDuringTheFence(t *testing.T) {
+	config := newScenarioConfig(threeByThree)
+	config.requestIDRetention = time.Second
+	s := startScenario(t, config)
+	s.confineLog("a1")
+	resent, _ := s.commitUnsafeWrite("b1", "resent", "1")
+	reused, _ := s.commitUnsafeWrite("b1", "reused", "1")
+	s.destroyLeader()
+	require.Len(t, s.readLostWrites(1).Writes, 2)
+
+	s.requireError(api.CodeRefused, s.startCall("b1", resent))
+	s.requireSuccess(s.startCall("b1", newIDWrite("alice", "reused", "majority", newPut("bookings", "k", "1"))))
+	require.Len(t, s.declareLeaderLost().Writes, 2)
+	s.requireOutcome(api.OutcomeCommitted, api.KindOutcome, reused)
+
+	for range 5 {
+		s.runFor(config.requestIDRetention)
+		s.commitWrite("majority", newPut("bookings", "other", "1"))
+	}
+	s.requireOutcome(api.OutcomeLost, api.KindOutcome, resent)
+	s.requireOutcome(api.OutcomeNotFound, api.KindOutcome, reused)
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/lostlist"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/lostwrites"
 	"github.com/tervola/quorate/internal/storage"
@@ -146,10 +147,25 @@ func (o *oracle) observeLostRows(writes []logentry.Write) {
 			table := o.state.FindLostWriteTable(fence.Epoch)
 			return table != nil && table.ID == write.Table
 		})
-		if write.Key[0] == metadata.LostKindID && !isInDoubt {
+		if write.Key[0] != metadata.LostKindID {
+			continue
+		}
+		if !isInDoubt {
 			o.lateIDRows[string(write.Key)] = o.now
+		} else if _, isUnused, _ := lostwrite.DecodeID(write.Value); !isUnused {
+			o.clearedIDRows[string(write.Key)] = o.now
 		}
 	}
+}
+
+// isReusedDuringFence reports whether the flag in the ID row at rowKey was cleared while the fence stood, after a call
+// with write's ID and other operations. The fence refuses a resend and a CANCEL, so neither explains a cleared flag.
+func (o *oracle) isReusedDuringFence(write *call, rowKey []byte) bool {
+	clearedAt, isCleared := o.clearedIDRows[string(rowKey)]
+	return isCleared && slices.ContainsFunc(o.calls, func(c *call) bool {
+		isEarlierWrite := c.Request.Kind == api.KindWrite && c.invokedAt <= clearedAt
+		return isEarlierWrite && c.hasSameID(write) && !c.hasSameOperations(write)
+	})
 }
 
 // mayLackIDFlag reports whether a resend of the lost write may have had an outcome that was forgotten before query. At
@@ -170,6 +186,7 @@ func (o *oracle) mayLackIDFlag(write, query *call) bool {
 	rowKey := metadata.EncodeLostIDKey(metadata.LostKindID, write.Request.ID, write.Request.User)
 	rowLoggedAt, isLate := o.lateIDRows[string(rowKey)]
 	lacksFlag := isLate && (isUsedAgain || rowLoggedAt-survivorLoggedAt > retention)
+	lacksFlag = lacksFlag || o.isReusedDuringFence(write, rowKey)
 	for _, state := range o.controlStates {
 		hasFence := state.FindFence(position.Epoch) != nil
 		lacksFlag = lacksFlag || (hasFence && state.GetClusterVersion() < api.ClusterVersion4)

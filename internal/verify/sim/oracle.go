@@ -46,6 +46,8 @@ type oracle struct {
 	lostWriteTables map[api.TableID]bool
 	// lateIDRows holds the keys of their ID rows that were written while no fence stood for that table.
 	lateIDRows map[string]time.Duration
+	// clearedIDRows holds the keys of the ID rows that were written without the unused flag while the fence stood.
+	clearedIDRows map[string]time.Duration
 	// reportsEndedAt is when the healed cluster's gateways had stored their lost writes.
 	reportsEndedAt time.Duration
 	clockFaults    clockFaults
@@ -115,6 +117,7 @@ func newOracle(s *simulation) oracle {
 		controlStates: map[uint64]*metadata.State{}, leaders: map[uint64][]*process{},
 		tables: map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
 		lostWriteTables: map[api.TableID]bool{}, lateIDRows: map[string]time.Duration{},
+		clearedIDRows: map[string]time.Duration{},
 	}
 }
 
