@@ -34,7 +34,7 @@ A write that aborts only as a dependent while a resend waits for it is no failur
 | Take an aborted record of an earlier epoch for a failure | It does not say whether anyone got `ABORTED`, so a client's resends after a crash would fail |
 | Tell a successor all refused IDs | Up to 200,000 of them for each 5 s, in the lease's messages |
 | Tell it only the time of the last refusal | Built first; it failed unrelated writes ([F187](bug-f187-handover-fails-unrelated-writes.md)) |
-| Round the kernel's time down throughout | Two real-process tests, which resend within a tick, failed. A wait of 20 ms or more is now rounded up |
+| Round the kernel's time down throughout | Two real-process tests, which resend within a tick, failed. Every wait is rounded up since [F284](bug-f284-attempt-within-a-tick.md) |
 
 **Cost.** None of these was measured.
 
@@ -67,7 +67,6 @@ A member that has restarted bounds what it has forgotten by its third heartbeat 
 
 A gateway that has heard no leader yet has no reading from before a stop of its clocks. So an attempt can pass a refusal if the clocks stop between a node's start, or a user's first login at a router, and the leader's first reply; `TestKnownBugF25…` in the simulator shows it.
 That gateway sees the same as one that gets a retry after the refusal. Only failing both would exclude it, and so every retry through a router that is new to the user.
-A wait in a socket under 20 ms is known only to two kernel ticks.
 A former leader's refusals do not apply to a wait in a [relay of release 0.3.0](bug-f200-pipeline-in-a-relay.md). Its bound is the takeover, which would fail first attempts after the restarts of every upgrade. `TestKnownBugF25…` in `tests/cli` shows it.
 The fix of [F219](bug-f219-throttled-router.md) closed two other cases: an HTTP pipeline, and a router's first login across a failover.
 An attempt that reaches the machine after the refusal is [F93](bug-f93-late-attempt.md).

@@ -16,33 +16,29 @@ var getKernelTick = sync.OnceValue(func() time.Duration {
 	return time.Duration(resolution.Nano())
 })
 
-// minInputWait is twice the longest tick. A shorter age may be an error of measurement, or the usual delay of a reader.
-const minInputWait = 20 * time.Millisecond
+// GetMaxError returns how much too early the kernel's time of a socket's input may be: one tick for its resolution, and
+// up to two for measureTickAge.
+func GetMaxError() time.Duration { return 3 * getKernelTick() }
 
-// measureInputAge returns how long ago the kernel received the last byte on descriptor, to within two ticks. It rounds
-// down below minInputWait, so that a prompt retry does not seem to precede the reply that caused it, and up from there
-// on. isKnown is false if descriptor is no TCP socket.
-func measureInputAge(descriptor int) (age time.Duration, isKnown bool) {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0, false
+// measureTickAge returns an upper bound on the time since the kernel's current tick began. That exceeds one tick while
+// the timer interrupt is late, as on a busy virtual machine. The coarse clock trails the tick by less than another one.
+func measureTickAge() time.Duration {
+	var precise, coarse unix.Timespec
+	if unix.ClockGettime(unix.CLOCK_MONOTONIC, &precise) != nil ||
+		unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &coarse) != nil {
+		return getKernelTick()
 	}
-	return roundAge(info.Last_data_recv), true
+	return max(time.Duration(precise.Nano()-coarse.Nano()), getKernelTick())
 }
 
-// measureBacklogWait returns how long ago a connection was established on which nothing has been sent yet.
-func measureBacklogWait(descriptor int) time.Duration {
+// measureAges returns upper bounds on how long before the call descriptor last received and last sent data. TCP counts
+// both in whole ticks. isKnown is false if descriptor is no TCP socket.
+func measureAges(descriptor int) (inputAge, outputAge time.Duration, isKnown bool) {
+	tickAge := measureTickAge()
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0
+		return 0, 0, false
 	}
-	return roundAge(info.Last_data_sent)
-}
-
-func roundAge(milliseconds uint32) time.Duration {
-	age := time.Duration(milliseconds) * time.Millisecond
-	if age >= minInputWait {
-		return age + getKernelTick()
-	}
-	return max(age-getKernelTick(), 0)
+	return tickAge + time.Duration(info.Last_data_recv)*time.Millisecond,
+		tickAge + time.Duration(info.Last_data_sent)*time.Millisecond, true
 }

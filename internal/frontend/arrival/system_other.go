@@ -45,6 +45,8 @@ func HasPeerClosed(descriptor int) bool {
 	return (err == nil && count == 0) || errors.Is(err, unix.ECONNRESET)
 }
 
-// measureInputAge and measureBacklogWait need Linux.
-func measureInputAge(int) (age time.Duration, isKnown bool) { return 0, false }
-func measureBacklogWait(int) time.Duration                  { return 0 }
+// measureAges needs Linux.
+func measureAges(int) (inputAge, outputAge time.Duration, isKnown bool) { return 0, 0, false }
+
+// GetMaxError is 0, since no time comes from the kernel.
+func GetMaxError() time.Duration { return 0 }

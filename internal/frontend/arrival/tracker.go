@@ -5,8 +5,9 @@
 //
 //   - A time at which the kernel had not yet received the write's last byte. Each is taken before the system call that
 //     proves it. A Monitor keeps it recent on an idle socket, and a Checkpoint on one that stays full.
-//   - The kernel's time of the socket's last byte, if a Splitter proves that this byte belongs to the write. So a prompt
-//     retry does not seem to precede the failure that caused it.
+//   - The kernel's time of the socket's last byte, if a Splitter proves that this byte belongs to the write. It is up to
+//     GetMaxError too early. A server delays a failure's reply by as much, so that a prompt retry does not seem to
+//     precede that failure.
 //
 // See journal/bug-f219-throttled-router.md.
 package arrival
@@ -33,7 +34,8 @@ type Tracker struct {
 func (t *Tracker) Initialize(monitor *Monitor, descriptor int) {
 	t.watch.monitor = monitor
 	now := monitor.ReadClock()
-	t.Reset(now - measureBacklogWait(descriptor))
+	_, backlogWait, _ := measureAges(descriptor)
+	t.Reset(now - backlogWait)
 }
 
 // Reset takes a time that precedes the unread input, from another process.
@@ -103,11 +105,11 @@ func (t *Tracker) MeasureEmptyTime(descriptor int) host.Time {
 	return t.emptyAt
 }
 
-// MeasureLastByteTime returns when the last byte arrived that has been read. Once the kernel has a later one, it no
-// longer knows that, and the result is GetLowerBound.
+// MeasureLastByteTime returns when the last byte arrived that has been read, or up to GetMaxError earlier. Once the
+// kernel has a later one, it no longer knows that, and the result is GetLowerBound.
 func (t *Tracker) MeasureLastByteTime(descriptor int) host.Time {
 	now := t.watch.monitor.ReadClock()
-	if age, isKnown := measureInputAge(descriptor); isKnown && CountUnreadBytes(descriptor) == 0 {
+	if age, _, isKnown := measureAges(descriptor); isKnown && CountUnreadBytes(descriptor) == 0 {
 		return max(now-age, t.arrivedAfter)
 	}
 	return t.arrivedAfter

@@ -156,7 +156,7 @@ func (s *Server) executeCall(ctx context.Context, call *gateway.Call) (api.Respo
 func (s *Server) submitCall(ctx context.Context, call *gateway.Call) (waitForResponse func() api.Response) {
 	request, idText := &api.Request{Kind: call.Request.Kind}, call.IDText // The gateway writes to call.Request.
 	result, isFromClient := make(chan api.Response, 1), call.Session != nil && !call.IsResubmission
-	call.Done = func(call *gateway.Call) {
+	deliver := func(call *gateway.Call) {
 		if call.Ticket.IsCounted() {
 			call.Ticket.Release(call.Response.Error)
 		}
@@ -165,6 +165,7 @@ func (s *Server) submitCall(ctx context.Context, call *gateway.Call) (waitForRes
 		s.recordStages(call, now, now)
 		result <- call.Response
 	}
+	call.Done = func(call *gateway.Call) { s.deliverResponse(call, deliver) }
 	s.submitCalls(submission{ctx, call})
 	return func() api.Response {
 		response := api.Response{Kind: request.Kind}

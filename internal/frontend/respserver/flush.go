@@ -43,6 +43,11 @@ type flushList struct {
 
 // completeCall is the Done function of a forwarded command.
 func (cmd *command) completeCall(call *gateway.Call) {
+	cmd.connection.server.deliverResponse(call, cmd.deliver)
+}
+
+// deliverReply is command.deliver.
+func (cmd *command) deliverReply(call *gateway.Call) {
 	c := cmd.connection
 	c.releaseCall(call)
 	if cmd.revocation != nil {

@@ -41,6 +41,8 @@ type command struct {
 	chargedBytes int64
 	call         gateway.Call
 	operations   [2]api.Operation
+	// deliver is the method value of deliverReply, which is allocated once for each pooled command.
+	deliver func(*gateway.Call)
 }
 
 var commandPool sync.Pool
@@ -49,7 +51,7 @@ func newCommand(c *connection) *command {
 	cmd, _ := commandPool.Get().(*command)
 	if cmd == nil {
 		cmd = &command{}
-		cmd.call.Done = cmd.completeCall
+		cmd.call.Done, cmd.deliver = cmd.completeCall, cmd.deliverReply
 	}
 	cmd.connection = c
 	cmd.protocol = c.protocol
@@ -58,13 +60,13 @@ func newCommand(c *connection) *command {
 }
 
 func (cmd *command) recycle() {
-	storage, done := cmd.storage[:0], cmd.call.Done
+	storage, done, deliver := cmd.storage[:0], cmd.call.Done, cmd.deliver
 	if cap(storage) > maxPooledStorageBytes {
 		storage = nil
 	}
 	*cmd = command{}
 	cmd.storage = storage
-	cmd.call.Done = done
+	cmd.call.Done, cmd.deliver = done, deliver
 	commandPool.Put(cmd)
 }
 

@@ -149,6 +149,8 @@ type Server struct {
 	heldCalls  overload.Queue[submission]
 	stats      Stats
 	flushList  flushList
+	// delayedFailures holds completed calls before flushList gets their connections.
+	delayedFailures delayedFailures
 	// pollerPaused says that the poller waits to learn the time of the next batch.
 	pollerPaused bool
 }
@@ -266,6 +268,7 @@ func (s *Server) Advance() host.Time {
 	clear(calls)
 	s.spareInbox = calls[:0]
 	deadline = min(deadline, s.forwarder.Advance())
+	deadline = min(deadline, s.delayedFailures.deliverDue(s.readClock()))
 	s.stats.Stats = s.forwarder.GetStats()
 	if s.pollerPaused {
 		s.pollerPaused = false
