@@ -258,3 +258,73 @@ func TestSoleHolderLeadsAgainAfterAFailedMount(t *testing.T) {
 	s.requireValue("bookings", "k", "1")
 	require.Empty(t, s.state.Losses)
 }
+
+// serveOnReplica stalls the log of the leader a1, and commits bookings/k once b1 meets a log grant by itself.
+func (s *scenario) serveOnReplica() (leader, replica *node) {
+	leader, replica = s.findNode("a1"), s.findNode("b1")
+	leader.setStalled(true, host.QueueLog)
+	write := s.startCall("a1", newWrite("ANY 1 (b)", newPut("bookings", "k", "1")))
+	s.requireSuccess(write)
+	s.requireCondition(func() bool {
+		return slices.ContainsFunc(s.state.Grants, func(grant metadata.Grant) bool {
+			return grant.IsLogGrant() && grant.FindSoleHolders().Contains(replica.slot)
+		})
+	})
+	return leader, replica
+}
+
+// failMountOfSoleReplica reports whether the empty b1 has replaced its incarnation. It asks to join while a1 still leads,
+// which then crashes before it has stored its log.
+func (s *scenario) failMountOfSoleReplica() (isReplaced bool) {
+	leader, replica := s.serveOnReplica()
+	incarnation := replica.getMember().Incarnation
+	replica.kill()
+	replica.unmountDisk()
+	replica.start()
+	s.runFor(500 * time.Millisecond)
+	require.Equal(s.t, uint64(1), s.state.Epoch)
+	leader.kill()
+	leader.setStalled(false, host.QueueLog)
+	leader.start()
+	s.runFor(5 * time.Second)
+	return replica.getMember().Incarnation != incarnation
+}
+
+func TestKnownBugF287FailedMountOfASoleReplicaNeedsRecoverBeforeFinalize(t *testing.T) {
+	s := newScenarioBeforeFinalize(t, twoDataNodes)
+	require.True(t, s.failMountOfSoleReplica())
+	s.findNode("b1").mountDisk()
+	s.startNodes("b1")
+	s.runFor(5 * time.Second)
+	require.Equal(t, api.NoNode, s.state.Leader)
+	s.expectsRecover = true
+}
+
+func TestReplicaThatIsASoleHolderIsAwaitedAfterAFailedMount(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	require.False(t, s.failMountOfSoleReplica())
+
+	replica := s.findNode("b1")
+	replica.mountDisk()
+	replica.lostIncarnation = 0
+	replica.hasOldDisk = false // The oracle must excuse nothing.
+	replica.start()
+	s.waitForLeader(2)
+	s.requireLift()
+	s.requireValue("bookings", "k", "1")
+	require.Empty(t, s.state.Losses)
+}
+
+func TestWipedReplicaThatWasASoleHolderJoinsARunningLeader(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	leader, replica := s.serveOnReplica()
+	replica.kill()
+	replica.wipeDisk()
+	replica.start()
+	s.runFor(200 * time.Millisecond)
+	leader.setStalled(false, host.QueueLog)
+	s.runFor(5 * time.Second)
+	s.commitWrite("all", newPut("bookings", "later", "1"))
+	s.requireValue("bookings", "k", "1")
+	require.Empty(t, s.state.Losses)
+}
