@@ -15,9 +15,9 @@ No leader was elected again, although no file was lost.
 | Apply it to any sole holder of a log grant | `TestAwaitedProverGetsACheckpointWithoutLag` stalled: a new leader can need that join to begin its epoch |
 | **Apply it to a sole holder, if the leader can replace the grant by itself** | Chosen |
 
-**Cost.** Such a replica joins only once the leader has stored its own log. It needs cluster version 4.
+**Cost.** Such a replica joins only once the leader has stored its own log. So if its disk is really lost, a leader whose disk never returns no longer rebuilds it from memory. It needs cluster version 4.
 
-**Tests.** `TestReplicaThatIsASoleHolderIsAwaitedAfterAFailedMount` and `TestWipedReplicaThatWasASoleHolderJoinsARunningLeader` in the simulator. The original script failed 6 of 6 runs before.
+**Tests.** `TestReplicaThatIsASoleHolderIsAwaitedAfterAFailedMount` and `TestWipedReplicaThatWasASoleHolderJoinsARunningLeader` in the simulator. The original script failed 6 of 6 runs before, and passed 3 of 3 after.
 
 **Still open.** The join is accepted as before while the leader could need it: before its epoch has begun, during a change of the data nodes, and if the half has several nodes. So it is before `upgrade finalize`,
 which the expected failure `TestKnownBugF287…` shows.

@@ -274,16 +274,18 @@ func (s *scenario) serveOnReplica() (leader, replica *node) {
 }
 
 // failMountOfSoleReplica reports whether the empty b1 has replaced its incarnation. It asks to join while a1 still leads,
-// which then crashes before it has stored its log.
+// which then crashes before it has stored its log or rebuilt b1.
 func (s *scenario) failMountOfSoleReplica() (isReplaced bool) {
 	leader, replica := s.serveOnReplica()
 	incarnation := replica.getMember().Incarnation
 	replica.kill()
 	replica.unmountDisk()
+	healLog := s.confineLog("a1")
 	replica.start()
 	s.runFor(500 * time.Millisecond)
 	require.Equal(s.t, uint64(1), s.state.Epoch)
 	leader.kill()
+	healLog()
 	leader.setStalled(false, host.QueueLog)
 	leader.start()
 	s.runFor(5 * time.Second)
