@@ -266,20 +266,10 @@ func (s *State) AcceptsJoin(request *JoinRequest) bool {
 		return false
 	}
 	hasOtherLeader := s.Leader != api.NoNode && s.Leader != member.ID
-	if (hasOtherLeader && !s.mustAwaitOwnGrant(member.ID)) || !request.KeepsOnlyLog {
+	if hasOtherLeader || !request.KeepsOnlyLog {
 		return true
 	}
 	return !s.findIrreplaceableNodes(s.GetCaughtUpReplicas().Without(member.ID)).Contains(member.ID)
-}
-
-// mustAwaitOwnGrant reports whether replica, one of two data nodes, meets a log grant alone. The leader may crash before it
-// has stored that log. Otherwise it replaces the grant with one for itself. A leader that could need the join for that
-// awaits nothing.
-func (s *State) mustAwaitOwnGrant(replica api.NodeID) bool {
-	isEpochStarted := !slices.ContainsFunc(s.Grants, func(grant Grant) bool { return grant.Epoch != s.Epoch })
-	canTakeOwnGrant := isEpochStarted && s.GetTopology().GetNodes().Contains(s.Leader) && len(s.ListOutdatedBaseRules()) == 0
-	isSoleHolder := func(grant Grant) bool { return grant.IsLogGrant() && grant.FindSoleHolders().Contains(replica) }
-	return s.GetClusterVersion() >= api.ClusterVersion4 && canTakeOwnGrant && slices.ContainsFunc(s.Grants, isSoleHolder)
 }
 
 func (s *State) joinMember(request *JoinRequest) error {

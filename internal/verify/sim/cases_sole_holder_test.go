@@ -273,9 +273,9 @@ func (s *scenario) serveOnReplica() (leader, replica *node) {
 	return leader, replica
 }
 
-// failMountOfSoleReplica reports whether the empty b1 has replaced its incarnation. It asks to join while a1 still leads,
-// which then crashes before it has stored its log or rebuilt b1.
-func (s *scenario) failMountOfSoleReplica() (isReplaced bool) {
+// The empty b1 joins while a1 still leads, which then crashes before it has stored its log or rebuilt b1.
+func TestKnownBugF287FailedMountOfASoleReplicaNeedsRecover(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
 	leader, replica := s.serveOnReplica()
 	incarnation := replica.getMember().Incarnation
 	replica.kill()
@@ -283,38 +283,19 @@ func (s *scenario) failMountOfSoleReplica() (isReplaced bool) {
 	healLog := s.confineLog("a1")
 	replica.start()
 	s.runFor(500 * time.Millisecond)
-	require.Equal(s.t, uint64(1), s.state.Epoch)
+	require.Equal(t, uint64(1), s.state.Epoch)
 	leader.kill()
 	healLog()
 	leader.setStalled(false, host.QueueLog)
 	leader.start()
 	s.runFor(5 * time.Second)
-	return replica.getMember().Incarnation != incarnation
-}
+	require.NotEqual(t, incarnation, replica.getMember().Incarnation)
 
-func TestKnownBugF287FailedMountOfASoleReplicaNeedsRecoverBeforeFinalize(t *testing.T) {
-	s := newScenarioBeforeFinalize(t, twoDataNodes)
-	require.True(t, s.failMountOfSoleReplica())
-	s.findNode("b1").mountDisk()
-	s.startNodes("b1")
+	replica.mountDisk()
+	replica.start()
 	s.runFor(5 * time.Second)
 	require.Equal(t, api.NoNode, s.state.Leader)
 	s.expectsRecover = true
-}
-
-func TestReplicaThatIsASoleHolderIsAwaitedAfterAFailedMount(t *testing.T) {
-	s := newScenario(t, twoDataNodes)
-	require.False(t, s.failMountOfSoleReplica())
-
-	replica := s.findNode("b1")
-	replica.mountDisk()
-	replica.lostIncarnation = 0
-	replica.hasOldDisk = false // The oracle must excuse nothing.
-	replica.start()
-	s.waitForLeader(2)
-	s.requireLift()
-	s.requireValue("bookings", "k", "1")
-	require.Empty(t, s.state.Losses)
 }
 
 func TestWipedReplicaThatWasASoleHolderJoinsARunningLeader(t *testing.T) {
