@@ -25,8 +25,11 @@ type delayedFailure struct {
 }
 
 // mayHaveRecordedFailure reports whether a leader may compare the arrival of a retry of call with a failure of call. A
-// conflict is final for its ID, so its retry is not compared.
+// conflict is final for its ID, so its retry is not compared. The outcome "aborted" reports the failure of another call.
 func mayHaveRecordedFailure(call *gateway.Call) bool {
+	if call.Response.Outcome == api.OutcomeAborted {
+		return true
+	}
 	err := call.Response.Error
 	return err != nil && err.Code != api.CodeConflict && hasClientID(call) && call.WasSent()
 }
