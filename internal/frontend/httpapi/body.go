@@ -51,8 +51,21 @@ func (e *exchange) runWithBody(writer http.ResponseWriter, run operation) (any, 
 			return nil, e.explainEarlyRefusal(api.Errorf(api.CodeRefused, "%v", err), bufferedBody{e})
 		}
 	}
+	if err := e.handler.config.Backend.BeginRequest(); err != nil {
+		writer.Header().Set("Connection", "close")
+		return nil, e.explainEarlyRefusal(err, bufferedBody{e})
+	}
+	e.hasBegun = true
 	e.body = bytes.TrimPrefix(e.body, []byte("\ufeff"))
 	return run(e)
+}
+
+// endRequest flushes the reply before a stopping node may close the connection.
+func (e *exchange) endRequest(writer http.ResponseWriter) {
+	if e.hasBegun {
+		_ = http.NewResponseController(writer).Flush() // It fails if the client has gone.
+		e.handler.config.Backend.EndRequest()
+	}
 }
 
 // openBody returns the request body, paced for owner, and starts bodyTimeout.

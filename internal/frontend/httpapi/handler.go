@@ -101,6 +101,7 @@ func (h *handler) isAllowedHost(hostHeader string) bool {
 
 func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Request, run operation) {
 	current, address := exchange{handler: h, request: request}, fairshare.ParseAddress(request.RemoteAddr)
+	defer current.endRequest(writer)
 	var result any
 	err := rejectMisplacedArguments(request)
 	if err == nil {

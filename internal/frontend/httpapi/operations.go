@@ -22,6 +22,8 @@ type exchange struct {
 	// body is charged to bodyHold until dropBody.
 	body     []byte
 	bodyHold *fairshare.Hold
+	// hasBegun says that the backend's BeginRequest has succeeded.
+	hasBegun bool
 	// requestID is set by a write, for its error reply.
 	requestID string
 	// readBytes is set by a read, to the size of its keys and values.
@@ -137,7 +139,9 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 	if err := request.SetStart(string(message.Position)); err != nil {
 		return nil, err
 	}
-	page, turn, err := e.access.ReadChanges(e.request.Context(), request)
+	ctx, cancel := e.handler.config.Backend.NewHookContext(e.request.Context())
+	defer cancel()
+	page, turn, err := e.access.ReadChanges(ctx, request)
 	e.readBytes = page.EstimateSize()
 	stopRelease := context.AfterFunc(e.request.Context(), turn.Release)
 	e.onEncoded = func() {
@@ -159,11 +163,15 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 }
 
 func runLosses(e *exchange) (any, error) {
-	losses, err := e.access.ListLosses(e.request.Context())
+	ctx, cancel := e.handler.config.Backend.NewHookContext(e.request.Context())
+	defer cancel()
+	losses, err := e.access.ListLosses(ctx)
 	return lossesReply{losses}, err
 }
 
 func runAdmin(e *exchange, name string) (any, error) {
-	result, err := e.access.RunAdmin(e.request.Context(), name, e.body)
+	ctx, cancel := e.handler.config.Backend.NewHookContext(e.request.Context())
+	defer cancel()
+	result, err := e.access.RunAdmin(ctx, name, e.body)
 	return json.RawMessage(result), err
 }

@@ -44,6 +44,8 @@ type registry struct {
 	connections   map[*connection]struct{}
 	rejectedCount uint64
 	openGroup     sync.WaitGroup
+	// requestCount counts the HTTP requests between BeginRequest and EndRequest.
+	requestCount int
 }
 
 func newRegistry() *registry {
