@@ -4,6 +4,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -246,7 +247,7 @@ func (c *call) commitCommand(name string, command metadata.Command) (api.Catalog
 		return api.CatalogChange{}, errors.New("name is required")
 	}
 	// A declaration ends disk checks before the control group can check its author.
-	if err := c.checkAuthor(); err != nil {
+	if err := cmp.Or(c.checkAuthor(), c.checkContext()); err != nil {
 		return api.CatalogChange{}, err
 	}
 	command.Author = c.author
@@ -261,6 +262,14 @@ func (c *call) commitCommand(name string, command metadata.Command) (api.Catalog
 	c.ctx = auth.WithoutAuthor(c.ctx) // The command may have ended its own access.
 	_, err := c.fetchLeaderStatus(leaderApplyTimeout)
 	return api.CatalogChange{LeaderApplied: err == nil}, nil
+}
+
+// checkContext refuses a call whose context has ended. Its probes have then failed, which says nothing about the members.
+func (c *call) checkContext() error {
+	if err := c.ctx.Err(); err != nil {
+		return api.Errorf(api.CodeRefused, "the operation has ended without effect: %v", err).WithReason(api.ErrorClosing)
+	}
+	return nil
 }
 
 func (c *call) fetchLeaderStatus(timeout time.Duration) (status api.LeaderStatus, err error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func (c *call) checkSwitchover(name string) error {
 	after := *before
 	after.Leader = member.ID
 	availabilities, _ := c.fetchAvailabilities(before)
-	return checkOutage(before, &after, availabilities...)
+	return cmp.Or(c.checkContext(), checkOutage(before, &after, availabilities...))
 }
 
 // checkOutage returns an error if one of availabilities meets a requirement in the state before, but not after.

@@ -21,6 +21,9 @@ func (c *call) planOutage(argument api.PlanArgument) (api.Plan, error) {
 		return api.Plan{}, err
 	}
 	availabilities, leader := c.fetchAvailabilities(state)
+	if err := c.checkContext(); err != nil {
+		return api.Plan{}, err
+	}
 	present := availabilities[0]
 	if leader.Epoch == 0 && mayHaveOwnLeader(state, ^present.reachable) {
 		return api.Plan{}, api.Errorf(api.CodeRefused,

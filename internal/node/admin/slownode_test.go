@@ -61,3 +61,45 @@ func TestSlowNodeDoesNotExcuseACommandThatStopsWrites(t *testing.T) {
 		})
 	}
 }
+
+// interruptedCluster ends the caller's context during the probes, as a node's stop or a closed connection does.
+type interruptedCluster struct {
+	slowCluster
+	cancel context.CancelFunc
+}
+
+func (c *interruptedCluster) ProbeNode(ctx context.Context, _ *metadata.Member) (admin.Health, error) {
+	c.cancel()
+	return admin.Health{}, ctx.Err()
+}
+
+func (c *interruptedCluster) Execute(ctx context.Context, request *api.Request) (api.Response, error) {
+	if request.Kind != api.KindStatus {
+		return api.Response{}, fmt.Errorf("unexpected request of kind %v", request.Kind)
+	}
+	return c.slowCluster.Execute(ctx, request)
+}
+
+func TestOperationWhoseProbesAreCancelledIsRefused(t *testing.T) {
+	for operation, body := range map[string]string{
+		api.AdminTableAlter: `{"name": "events", "default_scope": "all"}`,
+		api.AdminNodeRemove: `{"name": "a2"}`,
+		api.AdminSwitchover: `{"name": "a2"}`,
+		api.AdminPlan:       `{"down": ["a2"]}`,
+		api.AdminStatus:     "",
+	} {
+		t.Run(operation, func(t *testing.T) {
+			members := []metadata.Member{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}, {Name: "a3", Group: "a"}}
+			state, err := metadata.NewState("cluster", members, []metadata.Table{{Name: "events", DefaultScope: "majority"}}, nil)
+			require.NoError(t, err)
+			state.Leader = state.FindMember("a1").ID
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			cluster := &interruptedCluster{slowCluster{slowState: "streaming"}, cancel}
+			cluster.state, cluster.Handler = state, admin.New(cluster, slog.New(slog.DiscardHandler))
+			_, err = cluster.Handle(ctx, "", operation, []byte(body))
+			require.Equal(t, api.ErrorClosing, api.GetErrorReason(err), err)
+			require.Empty(t, cluster.proposals)
+		})
+	}
+}

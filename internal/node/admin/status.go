@@ -52,7 +52,7 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 		}
 	}
 	c.addReleases(&status, state)
-	return status, nil
+	return status, c.checkContext()
 }
 
 // verifyStreamingReplicas returns a status in which no replica is streaming whose process had exited before the call.
