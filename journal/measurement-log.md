@@ -12,6 +12,17 @@
 | The fault suite, seed 2723479169. Its first run had gaps of 602 and 618 ms while a benchmark on the same machine was starved too; the second had only tests on two other cores beside it | a43014b |
 | The README's test command on a fresh clone and two cores: passed in 15 minutes | a43014b |
 
+## Cost of 0.4.0
+
+The three loads of [the table](../docs/results.md#cost-of-040) ran at 377b15ed, 36b567e1 and 280abcb9, against e33ed9af. An earlier set of the first load, at 280abcb9, says more about steal than about either release:
+
+| | 0.4.0 | 0.3.0 |
+|---|---|---|
+| Steal, % | 3, 25, 39 | 37, 39, 7 |
+| Requests served, % | 100, 100, 82.8 | 81.5, 94.0, 100 |
+| p50, ms | 11, 20, 254 | 78, 147, 8.6 |
+| p99, ms | 28, 133, ∞ | ∞, ∞, 1,327 |
+
 ## Benchmarks on separate machines
 
 The main job: the [`booking` workload](../docs/reference/cli.md#local-cluster) under `strict`, with 60,000 plain clients. [One machine](../docs/results.md#one-machine) has the
