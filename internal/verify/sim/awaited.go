@@ -43,11 +43,30 @@ func (s *simulation) isWaitUnavoidable(absent *node) bool {
 			after = after.With(n.slot)
 		}
 	}
-	limit, restarted := s.state.GetRollbackLimit(), listSlots(s.listMembers(s.mayBeDistrusted))&^unavailable
+	limit, restarted := s.getKnownRollbackLimit(absent), listSlots(s.listMembers(s.mayBeDistrusted))&^unavailable
 	canFormMajority := func(members api.NodeSet) bool {
 		return 2*((unavailable&members).Count()+min(limit, (restarted&members).Count())) > members.Count()
 	}
 	return canFormMajority(before) || canFormMajority(after) || s.meetsLogGrantWithAny(unavailable, restarted, limit)
+}
+
+// getKnownRollbackLimit returns the rollback limit that the members other than absent must assume. A deletion lowers it
+// only if one of them has applied that deletion.
+func (s *simulation) getKnownRollbackLimit(absent *node) int {
+	limit := s.state.GetRollbackLimit()
+	if s.state.Departing == "" {
+		return limit
+	}
+	var latest *metadata.State
+	for _, n := range s.listMembers(func(n *node) bool { return n != absent && n.isRunning() }) {
+		if state := n.process.control.GetLatestState(); state != nil && (latest == nil || latest.Version < state.Version) {
+			latest = state
+		}
+	}
+	if latest == nil {
+		return limit
+	}
+	return max(limit, latest.GetRollbackLimit())
 }
 
 // mayBeDistrusted reports whether n has restarted without catching up, or so lately that a waiter may not know.
@@ -75,6 +94,19 @@ func (s *simulation) restartDepartingMember(absent *node) bool {
 	s.countEvent("wait_ended_by_departing_member")
 	departing.start()
 	return departing.isRunning()
+}
+
+// declareDepartingMemberLost declares the departing member lost if it has no control records to restart with, a member
+// names it as awaited, and that wait is unavoidable.
+func (s *simulation) declareDepartingMemberLost(absent *node) {
+	departing := s.findNode(s.state.Departing)
+	if departing == nil || departing.isRunning() || departing.hasControlRecords() || !s.isWaitUnavoidable(absent) {
+		return
+	}
+	if waiter := s.findWaiter(departing); waiter != nil {
+		s.countEvent("wait_ended_by_departing_member_declaration")
+		s.declareLostOn(waiter, departing)
+	}
 }
 
 // resolveWait handles a cluster that names absent as awaited. It either declares absent lost, or returns false to

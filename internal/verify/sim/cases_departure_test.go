@@ -55,3 +55,52 @@ func TestDepartingMemberIsAwaitedUntilDeclaredLost(t *testing.T) {
 	s.waitForLeader(2)
 	s.commitWrite("majority", newPut("bookings", "k", "1"))
 }
+
+// crashAllDuringDeletion removes a stopped one of five members, which lowers the rollback limit from 2 to 1. The other
+// four crash before any has stored the deletion's commit, so their disk checks use 2, and await the removed member.
+func (s *scenario) crashAllDuringDeletion() (removed *node) {
+	leader := s.findLeader()
+	controller := s.nodes[leader.process.control.GetController()]
+	removed = s.drawMember(func(n *node) bool { return n != controller && n != leader })
+	removed.kill()
+	removed.isRemovalRequested = true
+	s.proposeOn(controller, metadata.Command{RemoveMember: removed.name}, nil)
+	s.requireCondition(func() bool { return removed.getMember() == nil })
+	require.Equal(s.t, 1, s.getKnownRollbackLimit(nil))
+	s.stallControlDisks(true)
+	members := s.listMembers(matchAnyNode)
+	for _, n := range members {
+		n.kill()
+	}
+	for _, n := range members {
+		n.heal()
+	}
+	s.runFor(5 * time.Second)
+	for _, n := range members {
+		require.NotNil(s.t, n.process.control.GetLatestState().FindMember(removed.name))
+		require.True(s.t, n.process.control.GetAwaited().Contains(removed.slot))
+	}
+	return removed
+}
+
+func TestOperatorRestartsDepartingMemberUnderEarlierRollbackLimit(t *testing.T) {
+	s := newScenario(t, topology{1, 5, false})
+	s.crashAllDuringDeletion()
+	s.healAndCheck()
+	require.Equal(t, 1, s.eventCounts["wait_ended_by_departing_member"])
+	require.Zero(t, s.eventCounts["wait_ended_by_departing_member_declaration"])
+}
+
+func TestOperatorDeclaresWipedDepartingMemberLost(t *testing.T) {
+	s := newScenario(t, topology{1, 5, false})
+	s.crashAllDuringDeletion().wipeDisk()
+	s.healAndCheck()
+	require.Equal(t, 1, s.eventCounts["wait_ended_by_departing_member_declaration"])
+}
+
+func TestSeedInWhichADepartingMemberHasNoControlRecords(t *testing.T) {
+	t.Parallel()
+	result := RunSeed(92176799, nil)
+	require.Nil(t, result.Failure)
+	require.True(t, result.IsFullyChecked)
+}

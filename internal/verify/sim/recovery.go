@@ -51,6 +51,7 @@ func (s *simulation) requireServiceWithoutOneNode() {
 		if s.restartDepartingMember(absent) {
 			continue
 		}
+		s.declareDepartingMemberLost(absent)
 		if waiter := s.findWaiter(absent); waiter != nil && !s.awaitsStartingNode(waiter, absent) &&
 			!s.resolveWait(absent, waiter) {
 			return
@@ -69,6 +70,7 @@ func (s *simulation) healAndCheck() {
 	for version := -1; version != s.structureVersion; {
 		if !s.waitUntil(progressTimeout/3, s.isRecovered) {
 			s.restartDepartingMember(nil)
+			s.declareDepartingMemberLost(nil)
 		}
 		if !s.requireProgress("recover", func() bool { return s.isRecovered() || s.needsOfflineRecovery() }) {
 			return
