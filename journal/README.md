@@ -3,7 +3,7 @@
 One entry per design decision: the problem, the options with their measurements, the wrong guesses and the choice. Figures here are from
 the commit at which they were taken; [docs/](../docs) has the current ones. The first measured version, `baseline`, is commit fa5c2ac.
 
-Each `bug-fN-*.md` records one bug: who found it, its cause, its fix or why it is open, and its test.
+Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it is open, and its test.
 
 | Entry | Decision, or what failed |
 |---|---|

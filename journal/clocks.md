@@ -51,7 +51,7 @@ the replicas on its side.
 
 ## What a deposed leader can still acknowledge
 
-This section describes release 0.3.0. [F19](bug-f19-deposed-leader.md) removed its third and last rows.
+This section describes release 0.3.0. [F19](bugs/f19-deposed-leader.md) removed its third and last rows.
 
 | Write | Outcome |
 |---|---|

@@ -96,7 +96,7 @@ keeps working, and no client's text that reaches a terminal or a page unescaped.
 | The simulator's oracle matched two messages, and would have skipped its checks after a rewording | It matches reason codes |
 
 The other checks that changed from messages to reason codes are as strict as before. `TestLinkHasOnlyTheRightsOfItsUser` follows a change
-of the product: a link could then store a value with a damaged body. [F46](bug-f46-undecodable-value.md) ended that, which `TestDamagedValueIsRefused` covers.
+of the product: a link could then store a value with a damaged body. [F46](bugs/f46-undecodable-value.md) ended that, which `TestDamagedValueIsRefused` covers.
 
 Fixed since: a successor that was paused before `Ready` [blocked later takeovers](router-takeover.md#a-paused-successor), and
 `upgrade status` showed the routers' IP addresses to any user.

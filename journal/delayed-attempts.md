@@ -23,7 +23,7 @@ returns the write to its gateway, which sends it again only while its client wai
 | Log each refusal | An unreachable floor or a full disk is the reason not to log |
 | A map of refused IDs | It needs an expiry and a limit for each user. In a fixed table, a collision costs only a round trip |
 
-[F152](bug-f152-pipeline-of-conflicts.md) replaced that table with a bounded map, because collisions failed first attempts.
+[F152](bugs/f152-pipeline-of-conflicts.md) replaced that table with a bounded map, because collisions failed first attempts.
 
 ## No implementation can exclude the last row
 

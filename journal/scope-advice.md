@@ -27,7 +27,7 @@ The loop only appends to a slice: the writes of each scope in a pass, each chang
 
 ## Following runs
 
-Simulator, 60 s at 400 writes/s, with other noise in the second run (`go test ./internal/verify/sim -v -run AdviceHolds -advice-duration 60s -advice-seed 2`, and 3, before [its stalls were stratified](bug-f71-scope-flaps.md#the-advice-test-that-passed-by-its-seed)):
+Simulator, 60 s at 400 writes/s, with other noise in the second run (`go test ./internal/verify/sim -v -run AdviceHolds -advice-duration 60s -advice-seed 2`, and 3, before [its stalls were stratified](bugs/f71-scope-flaps.md#the-advice-test-that-passed-by-its-seed)):
 
 | Noise | Advised | Predicted | Second runs | p99, predicted and actual |
 |---|---|---|---|---|

@@ -190,4 +190,4 @@ What did line up with every degraded episode on quiet machines was the leader's 
 
 `TestBacklogDrainsWithFailedRelays` passes with its seed, 1. At 6161ab5, with seeds 1 to 60 in `scenario_test.go`, its case `rotate/c1,c2,c3` exceeds the limit of 1.2 s four times:
 seeds 19, 33, 34 and 35 take 2.6, 3.3, 2.65 and 1.5 s. Seed 1 took 1.6 s in a build whose reply batches were 2 bytes longer, so its pass is partly luck. A split cohort is the likely cause.
-It was; see [F86](bug-f86-tests-pass-by-their-seed.md).
+It was; see [F86](bugs/f86-tests-pass-by-their-seed.md).

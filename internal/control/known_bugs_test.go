@@ -9,7 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// This expected failure asserts the wrong behaviour in journal/bug-f2-sole-voter-image.md.
+// This expected failure asserts the wrong behaviour in journal/bugs/f2-sole-voter-image.md.
 // Correct: a1 gets no lease, because its disk is older than the cluster's membership.
 func TestKnownBugF2ImageOfOnlyMemberLeadsUntilAMemberReachesIt(t *testing.T) {
 	c := startCluster(t, "a1", 1)
@@ -26,7 +26,7 @@ func TestKnownBugF2ImageOfOnlyMemberLeadsUntilAMemberReachesIt(t *testing.T) {
 	require.Positive(t, node.view.LeaseUntil)
 }
 
-// This expected failure asserts the wrong behaviour in journal/bug-f157-images-from-before-growth.md.
+// This expected failure asserts the wrong behaviour in journal/bugs/f157-images-from-before-growth.md.
 // Correct: no image gets a lease, because the three are a minority of the cluster's seven members.
 func TestKnownBugF157ImagesOfAnEarlierClusterLeadUntilAMemberReachesThem(t *testing.T) {
 	const group = "a1 a2 a3"

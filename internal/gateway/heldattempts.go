@@ -19,7 +19,7 @@ import (
 // its client has not closed the connection.
 //
 // That misses a brief hold, and a refusal by an earlier leader. So from cluster version 4 on, the write also states its
-// arrival on the leader's clock; see txn/refused_attempts.go and journal/bug-f25-held-attempt.md.
+// arrival on the leader's clock; see txn/refused_attempts.go and journal/bugs/f25-held-attempt.md.
 
 const (
 	// The gateway samples its knowledge at most once in knownSampleInterval, and keeps knownSampleCount samples.

@@ -37,7 +37,7 @@ func TestRunsOfALossIncludeExactlyItsIndexes(t *testing.T) {
 	require.Equal(t, map[uint64]uint64{4: 6, 7: 8, 11: 13, 19: 20}, maps.Collect(loss.ScanRuns))
 }
 
-// This expected failure asserts the remainder in journal/bug-f130-*.md. Correct: each index has its own run.
+// This expected failure asserts the remainder in journal/bugs/f130-*.md. Correct: each index has its own run.
 func TestKnownBugF130RunsBeyondTheLimitAreJoined(t *testing.T) {
 	indexes := []uint64{1}
 	for i := range uint64(maxRunCount) {

@@ -12,7 +12,7 @@ import (
 
 // A member's replicated address never changes. If the configuration with which this process started has another, either
 // the member has moved, or the file describes a removed node whose name was added again. A node cannot always tell
-// which, so it dials both. See journal/bug-f185-readded-name-after-wipe.md.
+// which, so it dials both. See journal/bugs/f185-readded-name-after-wipe.md.
 
 // getDialAddresses returns the configured addresses of the other nodes, which are dialled first.
 func (n *node) getDialAddresses() map[string]string {

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each test here is an expected failure: it asserts the wrong behaviour of an open bug in journal/bug-fN-*.md.
+// Each test here is an expected failure: it asserts the wrong behaviour of an open bug in journal/bugs/fN-*.md.
 
 // Two clusters that an earlier release has formed share their epochs in the same way.
 // Correct: AWAIT answers LOST, because the copy has never had that write.

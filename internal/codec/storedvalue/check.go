@@ -10,7 +10,7 @@ import (
 )
 
 // A router's stored forms are client input. Their headers bound what a reader holds and decodes, and only a frame that
-// decodes may enter the log; see journal/bug-f46-undecodable-value.md.
+// decodes may enter the log; see journal/bugs/f46-undecodable-value.md.
 
 // refusedForm is the header of an empty frame whose dictionary has ID math.MaxUint32, which belongs to no table.
 var refusedForm = slices.Concat(framePrefix, []byte{0x23, 0xff, 0xff, 0xff, 0xff, 0})

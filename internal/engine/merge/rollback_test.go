@@ -97,7 +97,7 @@ func TestSuccessorAfterFinalizeAwaitsATornSoleHolder(t *testing.T) {
 	f.requireWait(oldLeader)
 }
 
-// An expected failure: see journal/bug-f215-floor-before-finalize.md. Correct: no read shows the orphan, because it is
+// An expected failure: see journal/bugs/f215-floor-before-finalize.md. Correct: no read shows the orphan, because it is
 // not merged before oldLeader has stored it.
 func TestKnownBugF215OrphanIsMergedBelowItsFloorBeforeFinalize(t *testing.T) {
 	f := newTornSoleHolderFixture(t)

@@ -14,7 +14,7 @@ const (
 )
 
 // Drain prolongs a refusal of writes that would be suspended. Such a write is logged twice, so a refusal that ended at
-// the lag at which it began would keep the replica at that lag. See journal/bug-f55-suspension-sustains-lag.md.
+// the lag at which it began would keep the replica at that lag. See journal/bugs/f55-suspension-sustains-lag.md.
 //
 // The zero value is inactive.
 type Drain struct {

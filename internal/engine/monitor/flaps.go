@@ -14,7 +14,7 @@ const flapWindow = time.Minute
 //
 // A degrade cannot be prevented, so only restores are delayed. Two episodes may be chance, and cost nothing. The third
 // lasts until flapWindow after the end of the first, which allows five transitions in that window. From then on, each
-// lasts until flapWindow after the start of the previous one, which allows four. See journal/bug-f71-scope-flaps.md.
+// lasts until flapWindow after the start of the previous one, which allows four. See journal/bugs/f71-scope-flaps.md.
 type flapLimiter struct {
 	isInEpisode bool
 	// last is the present episode or the one that has ended last, and previous the one before it.

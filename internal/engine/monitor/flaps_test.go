@@ -70,7 +70,7 @@ func TestStallsOfTwoReplicasInTurnCauseFewTransitions(t *testing.T) {
 	}
 }
 
-// This expected failure asserts the remainder in journal/bug-f170-several-replicas-flap.md.
+// This expected failure asserts the remainder in journal/bugs/f170-several-replicas-flap.md.
 // Correct: at most 4 transitions a minute.
 func TestKnownBugF170StallsOfMostReplicasMakeAScopeFlap(t *testing.T) {
 	assert.Greater(t, countLateTransitions(t, 3, 6*time.Second), 4)

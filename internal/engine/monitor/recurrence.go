@@ -24,7 +24,7 @@ const (
 
 // longStalls tells a replica whose long stalls recur, though each is too short for a fault, from stalls that move
 // between nodes. A hold spares the clients the transitions of the first, and would only cost strict receipts in the
-// second case. See journal/bug-f71-scope-flaps.md.
+// second case. See journal/bugs/f71-scope-flaps.md.
 type longStalls struct{ recent deque.Deque[longStall] }
 
 // longStall holds the nodes that reached minLongStall together, as behind a shared link.

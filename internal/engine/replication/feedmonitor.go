@@ -21,7 +21,7 @@ const minFeedRoundTripCount = 4
 
 // feedMonitor detects a standing backlog that does not shrink. The leader knows no link's capacity, so it then tries
 // another source. That costs round trips, and cannot help if the replica's own link is the limit, so each further
-// change needs longer evidence. See journal/bug-f169-lossy-replica-changes-source.md.
+// change needs longer evidence. See journal/bugs/f169-lossy-replica-changes-source.md.
 type feedMonitor struct {
 	// isStarved says that a feed has been insufficient during this catch-up.
 	isStarved bool

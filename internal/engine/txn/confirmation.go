@@ -14,7 +14,7 @@ import (
 // successor's work in real time, as it does in the log. The later requests of its session wait with it.
 //
 // While no table grant for the write is open or proposed, it is logged at once. The control plane accepts a later
-// proposal only in this epoch, which is the same proof. See journal/bug-f19-deposed-leader.md.
+// proposal only in this epoch, which is the same proof. See journal/bugs/f19-deposed-leader.md.
 
 // needsConfirmation reports whether r, a new write to writtenTables, must wait for a round.
 func (s *Sequencer) needsConfirmation(r *prefetchedRequest, writeScope *commit.Scope) bool {

@@ -15,7 +15,7 @@ import (
 //
 // The write states its arrival at its node or router on this leader's clock. It is refused unless that follows every
 // failed attempt of its request on this leader, and on the earlier ones as far as
-// control/refusals.go can tell them from those of other requests. See journal/bug-f25-held-attempt.md.
+// control/refusals.go can tell them from those of other requests. See journal/bugs/f25-held-attempt.md.
 //
 // Its batch says what the gateway had heard from this leader before the write arrived. Unless that includes every
 // other attempt, the write is deferred, and its gateway sends it again only if its client still awaits the reply. That

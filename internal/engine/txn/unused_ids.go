@@ -15,7 +15,7 @@ import (
 // sets that flag on each ID that is reported while the fence stands, since the fence has let no attempt have an outcome,
 // and later if the remembered IDs show the same. It clears the flag before it logs an attempt. Without the flag, only the
 // remembered IDs count.
-// See journal/bug-f21-resubmit-after-final-outcome.md.
+// See journal/bugs/f21-resubmit-after-final-outcome.md.
 
 // discardedResponses is a commit.Client.
 type discardedResponses struct{}

@@ -9,7 +9,7 @@
 //     GetMaxError too early. A server delays a failure's reply by as much, so that a prompt retry does not seem to
 //     precede that failure.
 //
-// See journal/bug-f219-throttled-router.md.
+// See journal/bugs/f219-throttled-router.md.
 package arrival
 
 import (

@@ -13,7 +13,7 @@ import (
 
 // The leader admits a retry only if its arrival follows the last failure of its request, and package arrival dates input
 // up to arrival.GetMaxError too early. So the reply to such a failure is delayed by that long. See
-// journal/bug-f284-attempt-within-a-tick.md.
+// journal/bugs/f284-attempt-within-a-tick.md.
 
 // delayedFailures holds the failed calls whose replies are not due yet, in order of dueAt. It belongs to the loop.
 type delayedFailures struct{ queue deque.Deque[delayedFailure] }

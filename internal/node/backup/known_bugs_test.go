@@ -10,7 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// This expected failure asserts the wrong behaviour in journal/bug-f92-undecided-writes-unnamed.md.
+// This expected failure asserts the wrong behaviour in journal/bugs/f92-undecided-writes-unnamed.md.
 // Correct: the aborted write is absent, also if the survivor lacks the frame that aborts it.
 func TestKnownBugF92RecoveryCommitsAnAbortedWrite(t *testing.T) {
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)

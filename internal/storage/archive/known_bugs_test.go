@@ -9,7 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// This expected failure asserts the remainder in journal/bug-f5-catalog-of-a-restore-point.md.
+// This expected failure asserts the remainder in journal/bugs/f5-catalog-of-a-restore-point.md.
 // For a restore to the time before the drop, the archive would need the dictionary.
 func TestKnownBugF5RestartLosesTheContentDictionaryOfADroppedTable(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {

@@ -18,7 +18,7 @@ const maxSavedBytes = 256 << 20
 
 // CatalogFiles keeps one catalog of each recent sequence on a node's disk, for an archiver that runs only after the node
 // has restarted. The files are objects of an archive. They omit content dictionaries, which must leave the disk when their
-// table is dropped; a later catalog has those of the other tables. See journal/bug-f5-catalog-of-a-restore-point.md.
+// table is dropped; a later catalog has those of the other tables. See journal/bugs/f5-catalog-of-a-restore-point.md.
 type CatalogFiles struct {
 	// Directory has one subdirectory, which is named after the cluster and the node's incarnation. The catalogs of an
 	// earlier incarnation may be of a history that the cluster has discarded.

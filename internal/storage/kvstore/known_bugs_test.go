@@ -14,7 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
-// Each test here is an expected failure: it asserts the wrong behaviour in journal/bug-f54-full-disk-stays-full.md.
+// Each test here is an expected failure: it asserts the wrong behaviour in journal/bugs/f54-full-disk-stays-full.md.
 
 // Correct: the store frees the deleted rows, although the disk has no room for a new file.
 func TestKnownBugF54GarbageStaysWithoutRoomForOneCompaction(t *testing.T) {

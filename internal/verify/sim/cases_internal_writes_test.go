@@ -71,7 +71,7 @@ func (s *scenario) requireRefusalDuringExpiry(rowCount, valueBytes int) {
 	require.True(s.t, slices.ContainsFunc(writes, func(write *call) bool { return write.hasError(api.CodeRefused) }))
 }
 
-// These expected failures assert the remainder in journal/bug-f199-expiry-of-large-rows.md. Correct: every write succeeds.
+// These expected failures assert the remainder in journal/bugs/f199-expiry-of-large-rows.md. Correct: every write succeeds.
 func TestKnownBugF199ExpiryOfVeryLargeRowsRefusesWrites(t *testing.T) {
 	newScenario(t, threeNodes).requireRefusalDuringExpiry(4, slowLinkRate/2) // Two copies take the link one second.
 }

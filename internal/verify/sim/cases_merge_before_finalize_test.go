@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Before `upgrade finalize`, a merge relays no orphans. See journal/bug-f176-dependent-orphan-dropped.md.
+// Before `upgrade finalize`, a merge relays no orphans. See journal/bugs/f176-dependent-orphan-dropped.md.
 
 func newScenarioBeforeFinalize(t *testing.T, members topology) *scenario {
 	config := newScenarioConfig(members)

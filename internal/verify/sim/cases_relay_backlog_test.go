@@ -87,7 +87,7 @@ func TestOnlyLivePeerDoesNotFeedAllOtherReplicas(t *testing.T) {
 	})
 }
 
-// This expected failure asserts the wrong behaviour in journal/bug-f252-slow-recovery-from-a-backlog.md.
+// This expected failure asserts the wrong behaviour in journal/bugs/f252-slow-recovery-from-a-backlog.md.
 // Correct: the links have 1.5 times the write rate to spare, so 3 s of writes drain in little more than 2 s.
 func TestKnownBugF252BacklogOfAGatewayDrainsSlowly(t *testing.T) {
 	s := startLoadScenario(t, newLoadConfig(threeByThree), "a2", "strict", "group_strict", "async", "all")

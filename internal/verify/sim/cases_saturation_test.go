@@ -19,7 +19,7 @@ func startSaturationScenario(t *testing.T, members topology, scopeName string) *
 	return s
 }
 
-// This expected failure asserts the remainder in journal/bug-f59-saturated-leader.md.
+// This expected failure asserts the remainder in journal/bugs/f59-saturated-leader.md.
 // Correct: a1 hands over, because the other nodes' links are fast enough.
 func TestKnownBugF59LeaderStaysOnASaturatedLink(t *testing.T) {
 	for _, scopeName := range []string{"majority", "async"} {

@@ -11,7 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// This expected failure asserts the wrong behaviour in journal/bug-f283-divergence-names-merged-writes.md.
+// This expected failure asserts the wrong behaviour in journal/bugs/f283-divergence-names-merged-writes.md.
 // Correct: no loss record names the merged write. Three faulty disks exceed what five data nodes tolerate.
 func TestKnownBugF283LossRecordOfADivergedNodeNamesAMergedWrite(t *testing.T) {
 	s := newScenario(t, topology{5, 1, true})

@@ -11,7 +11,7 @@ import (
 )
 
 // These tests assert what the README lists as known issues, so each fails once its issue is fixed.
-// See journal/bug-f91-every-holder-fails.md and journal/bug-f94-limits-of-weak-rules-and-quorums.md.
+// See journal/bugs/f91-every-holder-fails.md and journal/bugs/f94-limits-of-weak-rules-and-quorums.md.
 
 // Only a1 has recorded that a2 ran again after its clean stop.
 func TestKnownBugF91ImageOfACleanStopAndWipeLeaveNoRecord(t *testing.T) {

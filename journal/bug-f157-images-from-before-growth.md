@@ -1,31 +1,0 @@
-# F157: images from before the cluster grew forked it
-
-**Found by** a model-written test of clients' histories, on real processes.
-
-**How it showed.** Three nodes grew to nine and a witness. After a power loss the first three returned as a snapshot from before that, and started 5 s before the others. They served old rows and confirmed `ALL CLUSTER` writes. Once all ten ran, the intact nodes served nothing.
-
-**Cause.** The disk check took the membership and the number of tolerated rollbacks from the images, so they vouched for each other. Their new runs then exceeded every stamp that the others knew. Both safeguards of [F2](bug-f2-sole-voter-image.md) applied only to a sole voter.
-
-## Fix
-
-**Before the check,** a node waits for the configured nodes that its disk does not list, if they raise the number of tolerated rollbacks. Otherwise its own check suffices. A member that has passed its check ends the wait, so editing the file of a running cluster blocks no restart.
-
-**After a fork,** as with a configuration file that is as old as the images, the other members must still refute them.
-
-| Option | Result |
-|---|---|
-| Any later membership refutes the disk, as for a sole voter | Not built: a node that was down during a change looks the same |
-| Compare the terms and membership versions of two applied logs | Not built: a fork with fewer elections looks like a lagging log |
-| Keep each disk's chain of runs, and check every stamp against it | Not built: a minority's later stamp would reject a recent image that the cluster has already tolerated |
-| **Each promotion records which voters have stored the membership** | Chosen (`Member.StoredVersion`). No later run overwrites it, and it travels with the membership |
-
-A disk without that version answers other nodes' checks like an empty one, so that none copies its log. If no stamp refutes it either, it may have run apart, and the node sets all of its files aside.
-A node does not answer an unknown member before it has that member's membership.
-
-**Cost.** If every node stops between the edit of the file and the start of the new nodes, they wait for those nodes. The record needs cluster version 4, so it covers only growth after `upgrade finalize`.
-
-**Tests.** `TestImagesOfAnEarlierClusterAwaitTheAddedNodes` in `internal/node`, and `TestImagesOfAnEarlierClusterAreRefutedAfterTheyHaveLed` in `internal/control`.
-
-**Still open.** With their old configuration files the images serve until a member reaches them, for the reason given under F2. From reading, the same holds if an earlier member that missed the growth has kept running and ends their wait.
-Two images that were taken during the addition of a fifth data node are not covered either, if the only other member that they reach has missed its promotion: see [F177](bug-f177-unfinished-addition-blocks-restart.md).
-The expected failure is `TestKnownBugF157…` in `internal/control`.

@@ -1,16 +1,0 @@
-# F170: two replicas with recurring stalls made a scope flap
-
-**Found by** a model-written test of the first fix of [F71](bug-f71-scope-flaps.md), on real processes.
-
-**How it showed.** Two of four replicas each stalled for 0.45 s in every 3 s, out of phase. The scope changed 80 times a minute.
-
-**Cause.** A replica needed two more long stalls for each one of another, which two equal replicas never reach.
-
-**Fix.** Stalls also recur if they are confined to so few replicas that chance gives that with a probability of at most 0.2%. That takes 12 stalls on two of four replicas, or 7 on two of eight, within 2 minutes. The holds of F71 then apply to each.
-The same case on real processes then gave 23 transitions in its 60 s. In a replay, all of those come in the first 19 s, until the twelfth stall.
-
-**Cost.** Stalls that do move at random pass that test at most once in 500, and can then earn a hold.
-
-**Still open.** Stalls that hit most replicas, such as three of four, or too few stalls for the test, cause two transitions each. In 2 minutes they cannot be told from the stalls of a healthy cluster on noisy machines, where a hold would take most of the strict receipts.
-
-**Tests.** `TestStallsOfTwoReplicasInTurnCauseFewTransitions`. The expected failure is `TestKnownBugF170StallsOfMostReplicasMakeAScopeFlap` (`internal/engine/monitor`).
