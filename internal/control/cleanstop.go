@@ -60,7 +60,7 @@ func (c *diskCheck) getCrashRecoveryEpoch() uint64 {
 // isLogComplete reports whether the data log holds every entry of the history that an earlier process confirmed.
 func (c *diskCheck) isLogComplete() bool {
 	self := c.membership.GetMember(c.self)
-	return c.logReport.CompleteEpoch != 0 || c.isIntact || (self != nil && self.Witness)
+	return c.logReport.CompleteEpoch != 0 || c.isIntact || (self != nil && !self.Role.HasData())
 }
 
 // confirmsCleanStop reports whether peers, which have not refuted the stamp, include one that would know of any

@@ -30,7 +30,7 @@ const (
 func newTestState(t testing.TB, names string) *metadata.State {
 	var members []metadata.Member
 	for name := range strings.FieldsSeq(names) {
-		members = append(members, metadata.Member{Name: name, Group: name[:1], Witness: name[0] == 'w'})
+		members = append(members, metadata.Member{Name: name, Group: name[:1], Role: metadata.NewRole(name[0] == 'w')})
 	}
 	state, err := metadata.NewState("test", members, []metadata.Table{{Name: "bookings"}, {Name: "events"}}, nil)
 	require.NoError(t, err)
@@ -302,7 +302,7 @@ func (p *testProcess) runEngine(view metadata.View) {
 		if view.LeaseUntil != 0 && member.Leaving && member.ID == view.Self {
 			p.resignEpoch(view.State.Epoch, api.NoNode)
 		}
-		if view.LeaseUntil != 0 && !member.CaughtUp && !member.Learner && !member.Witness {
+		if view.LeaseUntil != 0 && !member.CaughtUp && !member.Learner && member.Role.IsVotingReplica() {
 			p.ProposeAsLeader(metadata.LeaderCommand{
 				Epoch: view.State.Epoch, MarkCaughtUp: &metadata.MarkCaughtUp{Node: member.ID, Incarnation: member.Incarnation},
 			})

@@ -71,7 +71,7 @@ func TestOnlyASoleMemberTrustsItsOwnClock(t *testing.T) {
 		require.NoError(t, err)
 		requireKnownTime(restored, expected)
 	}
-	for _, added := range []metadata.Member{{Name: "b1", Group: "b"}, {Name: "w1", Witness: true}} {
+	for _, added := range []metadata.Member{{Name: "b1", Group: "b"}, {Name: "w1", Role: metadata.RoleWitness}} {
 		command := &metadata.OperatorCommand{Command: metadata.Command{AddMember: &added}}
 		grown := metadata.ReplicatedState{State: newTestState(t, "a1")}.ApplyProposal(&metadata.Proposal{Operator: command})
 		require.Len(t, grown.State.Members, 2)

@@ -107,7 +107,7 @@ func (c *controller) advance(leaderHeardAt host.Time) {
 	for i := range state.Members {
 		if member := &state.Members[i]; !member.CaughtUp || member.Leaving {
 			c.advanceMembership(state, member)
-		} else if member.Witness && member.ID != c.self {
+		} else if member.Role == metadata.RoleWitness && member.ID != c.self {
 			c.transferToWitness(state, member, leaderHeardAt)
 		}
 	}

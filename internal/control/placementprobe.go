@@ -240,7 +240,7 @@ func (c *candidacy) followProbe(isProbed bool) probeReport {
 
 func (c *candidacy) isCandidate() bool {
 	member := c.latest.State.GetMember(c.self)
-	isFit := member != nil && !member.Witness && !member.Leaving && !c.logReport.Unfit
+	isFit := member != nil && member.Role.IsVotingReplica() && !member.Leaving && !c.logReport.Unfit
 	return c.isProbed && isFit && c.now >= c.backoffUntil && c.now < c.detector.promisedUntil
 }
 

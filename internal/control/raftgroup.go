@@ -90,7 +90,7 @@ func (g *raftGroup) startRaft() (err error) {
 func (g *raftGroup) scheduleCampaign(timeout time.Duration) {
 	tick := g.options.getRaftTick()
 	g.campaignAt = g.now + timeout
-	if member := g.membership.GetMember(g.self); member != nil && !member.Witness {
+	if member := g.membership.GetMember(g.self); member != nil && member.Role != metadata.RoleWitness {
 		g.campaignAt += tick/5 + time.Duration(g.random.Int64N(int64(3*tick/2)))
 	}
 }

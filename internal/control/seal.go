@@ -34,7 +34,7 @@ func (s *sealer) advance() {
 		return
 	}
 	report := metadata.SealReport{Run: s.run}
-	if !state.GetMember(s.self).Witness {
+	if state.GetMember(s.self).Role.IsVotingReplica() {
 		// The probes run while the seal is being written. Their replies show whether this node could lead.
 		if s.takeTick(&s.probeAt, s.options.getRaftTick()) {
 			s.network.sendToPeers(s.quorum, message{kind: kindVersionQuery})

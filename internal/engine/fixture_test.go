@@ -44,7 +44,7 @@ func newLeaderFixture(t *testing.T) *leaderFixture {
 	e.config.Store = opened
 	l := &leader{engine: e, batcher: new(batcher), grants: new(commit.Grants), progress: new(replication.Progress)}
 	l.tracker = commit.NewTracker(f, l.grants, &l.progress.Durable, &l.progress.Applied, nil)
-	l.tracker.Nodes = state.GetReplicas()
+	l.tracker.Nodes = state.GetVotingReplicas()
 	l.sequencer = txn.NewSequencer(f, opened, nil, f, l.tracker,
 		monitor.New(monitor.Options{}, f.Time, replicastate.NewTracker(f.Time, 1)), 1<<20)
 	l.sequencer.SetState(state, nil)

@@ -86,7 +86,7 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 	now, view := l.engine.host.Now(), &l.engine.view
 	member, successors := view.State.FindMember(name), l.selectSuccessors(now)
 	switch {
-	case member == nil || member.Witness:
+	case member == nil || !member.Role.IsVotingReplica():
 		return api.Errorf(api.CodeErr, "%.128q is not a data node", name)
 	case !(successors & view.State.GetTopology().GetNodes()).Contains(member.ID):
 		return api.Errorf(api.CodeRefused, "node %q is unreachable or has not caught up", name)

@@ -87,7 +87,7 @@ func (e *Engine) listSuspects() api.NodeSet {
 	state := e.view.State
 	var absent api.NodeSet
 	if !state.Resigned {
-		absent = state.GetReplicas()
+		absent = state.GetVotingReplicas()
 		for _, log := range state.SealedLogs {
 			absent = absent.Without(log.Node)
 		}

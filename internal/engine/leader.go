@@ -86,7 +86,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	l := &leader{engine: e, inheritance: inheritance, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
 	l.droppedWrites = dropped
 	l.diskSpaceAt = now
-	l.replicas = replicastate.NewTracker(now, state.GetReplicas())
+	l.replicas = replicastate.NewTracker(now, state.GetLogRecipients())
 	l.replicas.SetSuspects(e.listSuspects())
 	l.monitor = monitor.New(config.Options.Monitor, now, l.replicas)
 	l.monitor.Inherited = e.view.Hold
@@ -122,7 +122,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 }
 
 func (l *leader) setState(now host.Time, state *metadata.State) {
-	l.tracker.Nodes = state.GetReplicas()
+	l.tracker.Nodes = state.GetVotingReplicas()
 	l.tracker.Leader = state.Leader
 	l.batcher.replicas = l.tracker.Nodes.Without(state.Leader)
 	l.batcher.catalogSequence = state.GetCatalogSequence()

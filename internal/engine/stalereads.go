@@ -38,7 +38,7 @@ type staleRead struct {
 }
 
 // getPeers returns the nodes that can tell the age of this node's state.
-func (e *Engine) getPeers() api.NodeSet { return e.view.State.GetReplicas().Without(e.view.Self) }
+func (e *Engine) getPeers() api.NodeSet { return e.view.State.GetVotingReplicas().Without(e.view.Self) }
 
 // queueStaleRead reports false if read needs no second clock, or will be declined anyway.
 func (e *Engine) queueStaleRead(now host.Time, read localRead) bool {

@@ -71,7 +71,7 @@ func (e *Engine) GetReplicaStatus() *api.LeaderStatus {
 		OldestRequestIDAgeSeconds: int64(e.config.Store.GetRequestHorizon().OldestAge.Seconds()),
 		ExpiryBacklogSeconds:      int64(l.expirer.Backlog.Seconds()),
 	}
-	for node := range state.GetReplicas().All() {
+	for node := range state.GetLogRecipients().All() {
 		replica := l.progress.GetStatus(now, node)
 		replica.SetAsideBytes = l.merger.GetSetAsideBytes(now, node)
 		status.Replicas = append(status.Replicas, replica)

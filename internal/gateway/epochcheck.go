@@ -64,7 +64,7 @@ func (g *Gateway) advanceEpochCheck(now host.Time) (deadline host.Time) {
 		Stream: g.stream.id, Epoch: state.Epoch, MembershipVersion: state.MembershipVersion, LastTag: g.lastTag,
 	})
 	for _, member := range state.Members {
-		if !member.Witness {
+		if member.Role.IsVotingReplica() {
 			g.host.Send(member.ID, host.ChannelReply, query)
 		}
 	}

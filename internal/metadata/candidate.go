@@ -69,7 +69,7 @@ func (s *State) ChooseLeader(reports []SealReport, favored api.NodeSet) *candida
 		if report.Torn {
 			coverage.Torn = coverage.Torn.With(member.ID)
 		}
-		if !member.Witness && member.CaughtUp && s.History.Contains(report.Position) {
+		if member.Role.IsVotingReplica() && member.CaughtUp && s.History.Contains(report.Position) {
 			report.Unfit = report.Unfit || report.Backlog >= largeBacklog || member.Leaving ||
 				member.ID == s.GetSuspectedLeader()
 			logs = append(logs, report)

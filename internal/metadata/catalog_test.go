@@ -69,7 +69,7 @@ func TestOperatorCommands(t *testing.T) {
 		{Command{AlterUser: &User{Name: "root", Rights: map[string]string{"t": "read"}}}, ""},
 		{Command{AlterUser: &User{Name: "root", Rights: map[string]string{"*": ""}}}, "last one"},
 		{Command{DropUser: "root"}, "last one"},
-		{Command{AddMember: &Member{Name: "w2", Witness: true}}, "second witness"},
+		{Command{AddMember: &Member{Name: "w2", Role: RoleWitness}}, "second witness"},
 		{Command{AddMember: &Member{Name: "d1"}}, "invalid group name"},
 		{Command{AddMember: &Member{Name: "d1", Group: "d"}}, ""},
 		{Command{AddMember: &Member{Name: "d2", Group: "d"}}, "still being added"},

@@ -22,7 +22,7 @@ func TestCatalogSequenceCountsChangesFromClusterVersion4(t *testing.T) {
 		{Command{AlterTable: &AlterTable{Name: "t", MinimumRule: new("MAJORITY CLUSTER")}}, 2},
 		{Command{CreateScope: &NamedScope{Name: "s", Text: "ALL CLUSTER"}}, 3},
 		{Command{DropScope: "unknown"}, 3},
-		{Command{AddMember: &Member{Name: "w1", Witness: true}}, 3},
+		{Command{AddMember: &Member{Name: "w1", Role: RoleWitness}}, 3},
 	} {
 		operator := &OperatorCommand{ID: CommandID{Sequence: uint64(i)}, Command: step.command}
 		replicated = replicated.ApplyProposal(&Proposal{Operator: operator})

@@ -52,7 +52,7 @@ type Command struct {
 	// PasswordHash. It takes effect once, so an old image of that disk cannot undo a later change.
 	ResetPassword *User `json:",omitempty"`
 
-	// AddMember uses Name, Group, Witness and the addresses.
+	// AddMember uses Name, Group, Role and the addresses.
 	AddMember *Member `json:",omitempty"`
 	// RemoveMember marks the member as Leaving. It is deleted from State.Members shortly afterwards.
 	RemoveMember string `json:",omitempty"`

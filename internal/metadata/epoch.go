@@ -81,7 +81,7 @@ func (s *State) listEarlierLogs() (logs []SealedLog) {
 		fork := s.History[len(s.History)-1].FirstIndex - 1
 		lastIndexes[log.Node] = max(lastIndexes[log.Node], min(log.LastIndex, fork))
 	}
-	for node := range s.GetReplicas().All() {
+	for node := range s.GetVotingReplicas().All() {
 		if lastIndexes[node] != 0 {
 			logs = append(logs, SealedLog{Node: node, LastIndex: lastIndexes[node]})
 		}

@@ -6,7 +6,7 @@ import (
 
 // SelectGroup returns the data nodes of the named group.
 func (s *State) SelectGroup(name string) api.NodeSet {
-	return SelectMembers(s.Members, func(m *Member) bool { return !m.Witness && m.Group == name })
+	return SelectMembers(s.Members, func(m *Member) bool { return m.Role.IsVotingReplica() && m.Group == name })
 }
 
 // SelectOriginGroup returns the group of the last elected leader, or no node if there is none.

@@ -28,7 +28,7 @@ func NewState(clusterID string, members []Member, tables []Table, users []User) 
 		}
 		member.CaughtUp = true
 	}
-	if state.GetReplicas() == 0 {
+	if state.GetVotingReplicas() == 0 {
 		return nil, errors.New("the cluster has no data node")
 	}
 	for _, table := range tables {
@@ -55,7 +55,7 @@ func NewRecoveredState(
 	if err != nil {
 		return nil, err
 	}
-	if member := state.FindMember(holder); member == nil || member.Witness {
+	if member := state.FindMember(holder); member == nil || !member.Role.HasData() {
 		return nil, NewUnknownError("data node", holder)
 	}
 	if !previous.History.Contains(last) {
@@ -64,7 +64,7 @@ func NewRecoveredState(
 	for i := range state.Members {
 		if member := &state.Members[i]; member.Name != holder {
 			member.CaughtUp = false
-			member.NeverCounted = !member.Witness
+			member.NeverCounted = member.Role.IsVotingReplica()
 			member.Learner = true
 			member.Joining = true
 		}

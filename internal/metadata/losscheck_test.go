@@ -56,7 +56,7 @@ func TestFailoverAwaitsTheLeadersGatewayIfAnotherSoleHolderHasCrashed(t *testing
 		holders := api.NodeSet(0).With(test.holder)
 		state.Grants = []Grant{{Epoch: 1, Rule: scope.NewRule("half", holders, 1), Eligible: holders}}
 		state.Gateways = []Gateway{{Epoch: 1, GatewayID: GatewayID{Node: leader}}}
-		nodes := state.GetReplicas()
+		nodes := state.GetVotingReplicas()
 		state.addFailoverChecks(Coverage{Accounted: nodes, Uncertain: nodes, CleanlyStopped: test.cleanlyStopped})
 		require.Equal(t, test.isAwaited, state.FindLossCheck(1) != nil, name)
 	}

@@ -83,7 +83,7 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 		api.MaxMembers); err != nil {
 		return nil, err
 	}
-	if err := validateName("group", definition.Group); err != nil && !definition.Witness {
+	if err := validateName("group", definition.Group); err != nil && definition.Role.HasData() {
 		return nil, fmt.Errorf("node %q: %w", definition.Name, err)
 	}
 	used := getNamedNodes(s.Grants)
@@ -97,7 +97,7 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 				other.Name)
 		}
 		// With two witnesses, a leader that reaches under half of the data nodes could keep its lease.
-		if other.Witness && definition.Witness {
+		if other.Role == RoleWitness && definition.Role == RoleWitness {
 			return nil, fmt.Errorf("node %q would be a second witness beside %q; the limit is 1", definition.Name, other.Name)
 		}
 	}
@@ -110,7 +110,7 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 	}
 	s.NextSlot = slot + 1
 	s.Members = append(s.Members, Member{
-		ID: slot, Name: definition.Name, Group: definition.Group, Witness: definition.Witness,
+		ID: slot, Name: definition.Name, Group: definition.Group, Role: definition.Role,
 		Incarnation: s.MembershipVersion,
 		PeerAddress: definition.PeerAddress, ClientAddress: definition.ClientAddress, HTTPAddress: definition.HTTPAddress,
 	})
@@ -135,7 +135,7 @@ func (s *State) addMember(definition *Member) error {
 	}
 	member.Learner = true
 	member.Joining = true
-	member.Adding = !member.Witness
+	member.Adding = member.Role.IsVotingReplica()
 	return nil
 }
 
@@ -226,7 +226,7 @@ func (s *State) finishQuorumChange() {
 // commits, a majority knows that the first did, so the group again tolerates the loss of the controller.
 func (s *State) CanPromote(member *Member) bool {
 	if !member.Learner {
-		return member.Witness && !member.CaughtUp
+		return member.Role == RoleWitness && !member.CaughtUp
 	}
 	if member.JoinToken == 0 || !member.Joining {
 		return member.JoinToken != 0

@@ -16,12 +16,12 @@ func CheckLetterCase(existing, added []Member) error {
 			if err := checkSpelling("nodes", nodes, member.Name); err != nil {
 				return err
 			}
-			if err := checkSpelling("groups", groups, member.Group); err != nil && !member.Witness {
+			if err := checkSpelling("groups", groups, member.Group); err != nil && member.Role.HasData() {
 				return err
 			}
 		}
 		nodes = append(nodes, member.Name)
-		if !member.Witness {
+		if member.Role.HasData() {
 			groups = append(groups, member.Group)
 		}
 	}

@@ -156,7 +156,7 @@ func (s *State) GetTopology() scope.Topology {
 	topology := scope.Topology{Leader: s.Leader}
 	for i := range s.Members {
 		member := &s.Members[i]
-		if member.Witness || member.Adding || member.Leaving {
+		if !member.Role.IsVotingReplica() || member.Adding || member.Leaving {
 			continue
 		}
 		index := slices.IndexFunc(topology.Groups, func(g scope.Group) bool { return g.Name == member.Group })
@@ -167,16 +167,6 @@ func (s *State) GetTopology() scope.Topology {
 		topology.Groups[index].Nodes = topology.Groups[index].Nodes.With(member.ID)
 	}
 	return topology
-}
-
-// GetReplicas returns all data members.
-func (s *State) GetReplicas() api.NodeSet {
-	return SelectMembers(s.Members, func(m *Member) bool { return !m.Witness })
-}
-
-// GetCaughtUpReplicas returns the data members that count toward rules and coverage.
-func (s *State) GetCaughtUpReplicas() api.NodeSet {
-	return SelectMembers(s.Members, func(m *Member) bool { return !m.Witness && m.CaughtUp })
 }
 
 // IsLogGrant reports whether the grant applies to the whole log instead of listed tables.

@@ -12,7 +12,7 @@ func TestUnreachableScopeRanksBelowOneThatOnlyAMinimumRuleRefuses(t *testing.T) 
 	state.Tables[0].MinimumRule = "MAJORITY CLUSTER"
 	state.SentScopes = []string{"group_strict"}
 	state.ScopeUses = []ScopeUse{{"group_strict", HashMinimumRule(state.Tables[0].MinimumRule)}}
-	available := state.GetReplicas().Without(state.FindMember("b1").ID)
+	available := state.GetVotingReplicas().Without(state.FindMember("b1").ID)
 	var ranker Ranker
 	countUnmet := func(name string) UnmetFloors {
 		return ranker.RankLeader(state, state.FindMember(name).ID, available, 0).Unmet

@@ -105,7 +105,7 @@ type State struct {
 type Member struct {
 	ID                                      api.NodeID
 	Name, Group                             string
-	Witness                                 bool
+	Role                                    Role `json:"Witness"`
 	PeerAddress, ClientAddress, HTTPAddress string
 	// Incarnation grows each time the member returns with an empty, older or damaged disk.
 	Incarnation uint64

@@ -175,7 +175,7 @@ func (d *dataPlane) shutDown() {
 
 	view := d.instance.view.Load()
 	d.engineLoop.Post(d.engine.BeginShutdown)
-	if view == nil || view.State.GetReplicas().Count() == 1 {
+	if view == nil || view.State.GetVotingReplicas().Count() == 1 {
 		return
 	}
 	if view.State.Leader == view.Self {

@@ -74,13 +74,13 @@ func (n *node) listPossibleAdditions(state *metadata.State) map[string]string {
 		switch {
 		case member.Adding:
 			newCount++
-		case !member.Witness:
+		case member.Role.IsVotingReplica():
 			memberCount++
 		}
 	}
 	for _, configured := range n.options.Members {
 		switch _, isUnlisted := additions[configured.Name]; {
-		case !isUnlisted || configured.Witness:
+		case !isUnlisted || !configured.Role.IsVotingReplica():
 		case slices.Contains(removedNames, configured.Name):
 			removedCount++
 		default:

@@ -225,7 +225,7 @@ func (k *historyService) exchangeWithLeader(
 func (k *historyService) exchangeWithAnyPeer(ctx context.Context) {
 	n := k.data.instance.node
 	peers := slices.DeleteFunc(slices.Clone(n.discovery.membership.Load().Members), func(member metadata.Member) bool {
-		return member.Witness || member.Name == n.self.Name
+		return !member.Role.HasData() || member.Name == n.self.Name
 	})
 	if len(peers) > 0 {
 		_, _ = k.exchangeRecords(ctx, &peers[rand.N(len(peers))], nil, false) // The next exchange tries another.

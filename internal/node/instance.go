@@ -155,9 +155,9 @@ func (i *instance) findCluster(
 			return nil, nil
 		}
 	}
-	if member := membership.FindMember(n.self.Name); member != nil && member.Witness != n.self.Witness {
+	if member := membership.FindMember(n.self.Name); member != nil && member.Role != n.self.Role {
 		return nil, fmt.Errorf("node %q has witness=%t in the cluster, but witness=%t in the configuration", member.Name,
-			member.Witness, n.self.Witness)
+			member.Role == metadata.RoleWitness, n.self.Role == metadata.RoleWitness)
 	}
 	return membership, nil
 }
@@ -186,7 +186,7 @@ func (i *instance) createMachines(disk control.Disk, membership *metadata.Member
 		OnDiskRejected: func(reason error) { i.fail(fmt.Errorf("%w: %w", errDiskRejected, reason)) },
 	}
 	var extent metadata.Extent
-	if !n.self.Witness {
+	if n.self.Role.HasData() {
 		if i.data, err = openDataPlane(i); err != nil {
 			return err
 		}
@@ -249,7 +249,7 @@ func (i *instance) isCaughtUp() bool {
 		return false
 	}
 	member := view.State.GetMember(view.Self)
-	return member != nil && (member.CaughtUp || member.Witness)
+	return member != nil && (member.CaughtUp || !member.Role.HasData())
 }
 
 // getReceivingLoop returns nil if this node has no machine for channel.

@@ -92,7 +92,7 @@ func (n *node) acceptClients(listener net.Listener) {
 		case err != nil:
 			warnings.Do(func() { n.logger.Warn("cannot accept client connections; retrying", "error", err) })
 			time.Sleep(acceptBackoff)
-		case n.self.Witness:
+		case !n.self.Role.HasData():
 			go n.refuseClient(connection, errors.New("this node is a witness: connect to a data node"))
 		case current == nil || !current.data.clients.handOff(connection):
 			go n.refuseClient(connection, cmp.Or(n.checkReadiness(), errStarting))

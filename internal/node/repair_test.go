@@ -111,7 +111,7 @@ func (image *fencedImage) startSurvivors(t *testing.T) *fencedCluster {
 			c.holder = n
 			continue
 		}
-		if !n.member.Witness {
+		if n.member.Role.HasData() {
 			c.survivor = n
 		}
 		startNodes(n)

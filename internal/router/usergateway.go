@@ -121,7 +121,7 @@ func (l *userGateway) setState(state *metadata.State) {
 	}
 	var addresses []string
 	for _, member := range state.Members {
-		if !member.Witness && member.ClientAddress != "" {
+		if member.Role.HasData() && member.ClientAddress != "" {
 			addresses = append(addresses, member.ClientAddress)
 		}
 	}

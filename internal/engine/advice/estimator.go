@@ -70,7 +70,7 @@ func (e *Estimator) AddBatch(batch *telemetry.Batch) {
 		e.EndEpoch()
 	}
 	e.state = batch.State
-	e.replicas = batch.State.GetReplicas()
+	e.replicas = batch.State.GetVotingReplicas()
 	if len(batch.Observations) == 0 {
 		return
 	}

@@ -74,7 +74,9 @@ func (g *Grants) SetState(state *metadata.State) {
 		g.transitionIndex = 0
 	}
 	g.base = base
-	g.hasWitness = slices.ContainsFunc(state.Members, func(m metadata.Member) bool { return m.Witness && !m.Joining })
+	g.hasWitness = slices.ContainsFunc(state.Members, func(m metadata.Member) bool {
+		return m.Role == metadata.RoleWitness && !m.Joining
+	})
 	g.outdatedRules = state.ListOutdatedBaseRules()
 	g.committed = nil
 	g.earlierOpen = false

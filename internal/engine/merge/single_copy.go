@@ -23,5 +23,5 @@ func (m *Merger) findAwaitedCopiers(j *job, fence *metadata.Fence) (awaited api.
 	if hasOrphans {
 		awaited |= m.state.GetCaughtUpReplicas()
 	}
-	return awaited.Without(m.state.Leader) & m.state.GetReplicas()
+	return awaited.Without(m.state.Leader) & m.state.GetVotingReplicas()
 }

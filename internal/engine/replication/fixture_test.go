@@ -93,7 +93,7 @@ type leaderFixture struct {
 // newLeaderFixture returns a leader whose replicas have all confirmed its log for a second.
 func newLeaderFixture(t *testing.T, options Options) *leaderFixture {
 	f := &leaderFixture{logFixture: newLogFixture(t, options)}
-	f.states = replicastate.NewTracker(f.host.Time, f.state.GetReplicas())
+	f.states = replicastate.NewTracker(f.host.Time, f.state.GetVotingReplicas())
 	f.progress = NewProgress(f.log, f.states)
 	f.progress.SetState(f.host.Time, f.state)
 	f.sender = NewSender(f.log, 1, a1)

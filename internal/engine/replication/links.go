@@ -47,7 +47,7 @@ type groupLink struct {
 }
 
 func (m *linkMonitor) setGroups(state *metadata.State) {
-	previous, nodes := m.groups, state.GetReplicas().Without(state.Leader)
+	previous, nodes := m.groups, state.GetVotingReplicas().Without(state.Leader)
 	m.nodes = nodes
 	m.groups = nil
 	for node := range nodes.All() {

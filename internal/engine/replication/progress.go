@@ -66,7 +66,7 @@ func NewProgress(log *Log, states *replicastate.Tracker) *Progress {
 func (p *Progress) SetState(now host.Time, state *metadata.State) {
 	previous := p.nodes
 	p.state = state
-	p.nodes = state.GetReplicas()
+	p.nodes = state.GetLogRecipients()
 	p.states.SetNodes(p.nodes, p.nodes&^state.GetCaughtUpReplicas())
 	for node := range (previous | p.nodes).All() {
 		r, member := &p.replicas[node], state.GetMember(node)

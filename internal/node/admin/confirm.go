@@ -89,7 +89,7 @@ func assumeCaughtUp(member *metadata.Member, availabilities []availability) {
 	for i := range availabilities {
 		nodes := &availabilities[i]
 		nodes.reachable = nodes.reachable.With(member.ID)
-		if !member.Witness {
+		if member.Role.IsVotingReplica() {
 			nodes.confirming = nodes.confirming.With(member.ID)
 		}
 	}
@@ -99,7 +99,7 @@ func assumeCaughtUp(member *metadata.Member, availabilities []availability) {
 func (c *call) checkSwitchover(name string) error {
 	before := c.GetState()
 	member := before.FindMember(name)
-	if member == nil || member.Witness {
+	if member == nil || !member.Role.IsVotingReplica() {
 		return nil
 	}
 	after := *before
@@ -133,7 +133,9 @@ func checkOutage(before, after *metadata.State, availabilities ...availability) 
 // listUnmetQuorums returns the requirements of every write.
 func listUnmetQuorums(state *metadata.State, nodes availability) (unmet []unmetRequirement) {
 	members := state.GetMembership().GetQuorumMembers()
-	witnesses := metadata.SelectMembers(state.Members, func(member *metadata.Member) bool { return member.Witness })
+	witnesses := metadata.SelectMembers(state.Members, func(member *metadata.Member) bool {
+		return member.Role == metadata.RoleWitness
+	})
 	describeShortage := func(requirement string, needed, available api.NodeSet) string {
 		missing := state.FormatNodes(needed &^ available)
 		return fmt.Sprintf("%s would be unreachable, with %s down or behind", requirement, missing)

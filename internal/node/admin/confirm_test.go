@@ -10,7 +10,7 @@ import (
 )
 
 func TestOutageDependsOnTheNodesThatAreDown(t *testing.T) {
-	members := []metadata.Member{{Name: "w1", Witness: true}}
+	members := []metadata.Member{{Name: "w1", Role: metadata.RoleWitness}}
 	for _, name := range []string{"a1", "a2", "b1", "b2", "c1"} {
 		members = append(members, metadata.Member{Name: name, Group: name[:1]})
 	}
@@ -49,7 +49,7 @@ func TestOutageDependsOnTheNodesThatAreDown(t *testing.T) {
 				after.Leader = state.FindMember(test.leader).ID
 			}
 			reachable := ^selectNodes(test.down)
-			confirming := reachable & state.GetReplicas() &^ selectNodes(test.behind)
+			confirming := reachable & state.GetVotingReplicas() &^ selectNodes(test.behind)
 			err := checkOutage(state, after, availability{reachable, confirming, selectNodes(test.full)})
 			if test.expect == "" {
 				require.NoError(t, err)

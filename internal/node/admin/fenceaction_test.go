@@ -13,7 +13,7 @@ func TestFenceActionKeepsACopyTargetRunning(t *testing.T) {
 	members := []metadata.Member{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}}
 	state, err := metadata.NewState("cluster", members, nil, nil)
 	require.NoError(t, err)
-	both := state.GetReplicas()
+	both := state.GetVotingReplicas()
 	target := both.Without(state.FindMember("a1").ID)
 	leader := &api.LeaderStatus{}
 	action := describeFenceAction(state, leader, target, target)

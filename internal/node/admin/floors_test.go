@@ -48,7 +48,7 @@ func TestSwitchoverNeedsConfirmationForAnInlineScopeInUse(t *testing.T) {
 	state := newTwoGroupState(t, metadata.Table{})
 	after := new(*state)
 	after.Leader = state.FindMember("b1").ID
-	running := state.GetReplicas().Without(state.FindMember("b2").ID)
+	running := state.GetVotingReplicas().Without(state.FindMember("b2").ID)
 	nodes := availability{reachable: running, confirming: running}
 	require.NoError(t, checkOutage(state, after, nodes))
 	state.SentScopes = []string{"ALL ORIGIN_GROUP"}

@@ -17,7 +17,7 @@ const (
 
 func (c *call) addNode(node api.NodeAddition) (api.CatalogChange, error) {
 	member := metadata.Member{
-		Name: node.Name, Group: node.Group, Witness: node.Witness,
+		Name: node.Name, Group: node.Group, Role: metadata.NewRole(node.Witness),
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
 	}
 	if err := config.ValidateAddresses(&member); err != nil {

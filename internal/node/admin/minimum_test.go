@@ -53,7 +53,7 @@ func TestCommandThatRefusesAScopeInUseIsAnOutage(t *testing.T) {
 			}
 			after, err := state.PreviewCommand(test.command)
 			require.NoError(t, err)
-			nodes := []availability{{reachable: state.GetReplicas(), confirming: state.GetReplicas()}}
+			nodes := []availability{{reachable: state.GetVotingReplicas(), confirming: state.GetVotingReplicas()}}
 			if test.command.AddMember != nil {
 				assumeCaughtUp(after.FindMember("c1"), nodes)
 			}
@@ -82,6 +82,6 @@ func TestPlanCountsADefaultScopeBelowItsMinimumRuleAsRefused(t *testing.T) {
 	state := newTwoGroupState(t, metadata.Table{DefaultScope: "any_two"})
 	state.Tables[0].MinimumRule = "MAJORITY CLUSTER"
 	p := planner{state: state, leader: &api.LeaderStatus{}}
-	plan := p.computePlan(availability{reachable: state.GetReplicas(), confirming: state.GetReplicas()}, 0)
+	plan := p.computePlan(availability{reachable: state.GetVotingReplicas(), confirming: state.GetVotingReplicas()}, 0)
 	require.Equal(t, api.EffectRefused, plan.Tables[0].Effect)
 }

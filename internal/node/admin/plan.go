@@ -68,7 +68,7 @@ func (p *planner) computePlan(present availability, down api.NodeSet) api.Plan {
 	state := p.state
 	p.nodes = availability{present.reachable &^ down, present.confirming &^ down, present.diskFull}
 	unavailable := metadata.SelectMembers(state.Members, func(m *metadata.Member) bool {
-		return !present.reachable.Contains(m.ID) || (!m.Witness && !present.confirming.Contains(m.ID))
+		return !present.reachable.Contains(m.ID) || (m.Role.IsVotingReplica() && !present.confirming.Contains(m.ID))
 	})
 	plan := api.Plan{Down: state.ListNodeNames(down), Unavailable: state.ListNodeNames(unavailable &^ down)}
 	p.leaders, plan.Cause = p.predictLeaders()

@@ -14,7 +14,7 @@ import (
 
 // newPlanner has three groups of three and a witness, and a1 as the leader.
 func newPlanner(t *testing.T) *planner {
-	members := []metadata.Member{{Name: "w1", Witness: true}}
+	members := []metadata.Member{{Name: "w1", Role: metadata.RoleWitness}}
 	for _, name := range strings.Fields("a1 a2 a3 b1 b2 b3 c1 c2 c3") {
 		members = append(members, metadata.Member{Name: name, Group: name[:1]})
 	}
@@ -26,7 +26,7 @@ func newPlanner(t *testing.T) *planner {
 	state.Epoch, state.Leader = 1, state.FindMember("a1").ID
 	state.History = metadata.History{{Epoch: 1, FirstIndex: 1, Leader: state.Leader}}
 	state.Grants = []metadata.Grant{
-		{Epoch: 1, Rule: scope.NewBaseRule(state.GetReplicas()), Eligible: state.GetReplicas()},
+		{Epoch: 1, Rule: scope.NewBaseRule(state.GetVotingReplicas()), Eligible: state.GetVotingReplicas()},
 	}
 	return &planner{state: state, leader: &api.LeaderStatus{}}
 }
@@ -101,7 +101,7 @@ func TestPlanFollowsTheLiveState(t *testing.T) {
 				test.prepare(p)
 			}
 			reachable := ^p.selectNames(t, test.failed)
-			plan := p.computePlan(availability{reachable, reachable & p.state.GetReplicas(), 0}, p.selectNames(t, test.down))
+			plan := p.computePlan(availability{reachable, reachable & p.state.GetVotingReplicas(), 0}, p.selectNames(t, test.down))
 			require.ElementsMatch(t, strings.Fields(test.failed), plan.Unavailable)
 			for _, expected := range test.expected {
 				require.Contains(t, fmt.Sprintf("leaders %v %s %v fences %v", plan.Leaders, plan.Cause, plan.Scopes, plan.Fences),

@@ -135,7 +135,7 @@ func (c *call) explainUnknownState(state *metadata.State, unreachable api.NodeSe
 func joinClientAddresses(state *metadata.State, nodes api.NodeSet) string {
 	var addresses []string
 	for _, member := range state.Members {
-		if nodes.Contains(member.ID) && !member.Witness {
+		if nodes.Contains(member.ID) && member.Role.HasData() {
 			addresses = append(addresses, member.ClientAddress)
 		}
 	}
@@ -175,8 +175,8 @@ func describeMember(member metadata.Member) api.NodeStatus {
 	}
 	node.Name = member.Name
 	node.State = "reachable"
-	node.LagUnknown = !member.Witness
-	if member.Witness {
+	node.LagUnknown = member.Role.HasData()
+	if member.Role == metadata.RoleWitness {
 		node.Role = "witness"
 		node.State = "witness"
 	}

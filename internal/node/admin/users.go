@@ -42,14 +42,14 @@ func (c *call) fetchOldPasswordUses(state *metadata.State) map[string]*api.Passw
 	}
 	var usesByNode [api.MaxMembers]map[string]*api.PasswordUse
 	var fetches sync.WaitGroup
-	for node := range state.GetReplicas().All() {
+	for node := range state.GetLogRecipients().All() {
 		if len(totals) > 0 {
 			fetches.Go(func() { usesByNode[node] = c.FetchOldPasswordUses(c.ctx, state.GetMember(node)) })
 		}
 	}
 	fetches.Wait()
 	for name, total := range totals {
-		for node := range state.GetReplicas().All() {
+		for node := range state.GetLogRecipients().All() {
 			if use := usesByNode[node][name]; use != nil {
 				total.Add(*use)
 			} else {

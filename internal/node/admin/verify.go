@@ -24,7 +24,7 @@ func (c *call) verifyReplicas(argument api.VerifyArgument) (api.Verification, er
 		argument.Position = response.Receipt.Position
 	}
 	replicas := slices.DeleteFunc(slices.Clone(c.GetState().Members), func(member metadata.Member) bool {
-		return member.Witness
+		return !member.Role.HasData()
 	})
 	digests := make([]api.ReplicaDigest, len(replicas))
 	var fetches sync.WaitGroup

@@ -21,7 +21,7 @@ var (
 // ValidateAddresses checks the addresses of a member that no configuration file describes.
 func ValidateAddresses(member *metadata.Member) error {
 	node := Node{
-		Name: member.Name, Witness: member.Witness,
+		Name: member.Name, Witness: member.Role == metadata.RoleWitness,
 		PeerAddress: member.PeerAddress, ClientAddress: member.ClientAddress, HTTPAddress: member.HTTPAddress,
 	}
 	return node.validateAddresses(map[string]string{})

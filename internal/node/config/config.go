@@ -150,8 +150,8 @@ func (c *Config) GetMembers() []metadata.Member {
 	members := make([]metadata.Member, len(c.Nodes))
 	for i, n := range c.Nodes {
 		members[i] = metadata.Member{
-			Name: n.Name, Group: n.Group, Witness: n.Witness, PeerAddress: n.PeerAddress, ClientAddress: n.ClientAddress,
-			HTTPAddress: n.HTTPAddress,
+			Name: n.Name, Group: n.Group, Role: metadata.NewRole(n.Witness),
+			PeerAddress: n.PeerAddress, ClientAddress: n.ClientAddress, HTTPAddress: n.HTTPAddress,
 		}
 	}
 	return members

@@ -125,10 +125,10 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 		switch earlier := previous.FindMember(member.Name); {
 		case earlier == nil:
 			add(api.EventMembership, "join "+id, "%s is joining the cluster", member.Name)
-		case earlier.CaughtUp && !member.CaughtUp && !member.Witness:
+		case earlier.CaughtUp && !member.CaughtUp && member.Role.IsVotingReplica():
 			add(api.EventMembership, "replace "+id,
 				"%s counts toward no rule until it is rebuilt: its disk was lost, old or damaged", member.Name)
-		case !earlier.CaughtUp && member.CaughtUp && !member.Witness:
+		case !earlier.CaughtUp && member.CaughtUp && member.Role.IsVotingReplica():
 			add(api.EventMembership, "ready "+id, "%s has caught up, and counts toward rules", member.Name)
 		}
 	}

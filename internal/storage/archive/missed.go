@@ -107,7 +107,7 @@ func (a *Archiver) connectAllNodes(ownNodes []Node, state *metadata.State) (node
 	var closers []func()
 	for _, member := range state.Members {
 		isListed := slices.ContainsFunc(nodes, func(node Node) bool { return node.Address == member.ClientAddress })
-		if isListed || member.Witness || a.ConnectMember == nil {
+		if isListed || !member.Role.HasData() || a.ConnectMember == nil {
 			continue
 		}
 		if runAdmin, closeNode, err := a.ConnectMember(member.ClientAddress); err == nil {

@@ -178,7 +178,7 @@ var mutations = []mutation{
 	disableCondition("evidence_reaches_failover", "control/seal.go", "s.check.mayLackOrphans(state)"),
 	disableCondition("evidence_reaches_merge", "metadata/dataplane.go", "fence.Epoch <= v.RollbackEpoch"),
 	disableCondition("old_image_check", "control/diskcheck.go", "own.Less(seen)"),
-	{"new_incarnation_is_unaccounted", "metadata/candidate.go", "!member.Witness && member.CaughtUp", "!member.Witness"},
+	{"new_incarnation_is_unaccounted", "metadata/candidate.go", "member.Role.IsVotingReplica() && member.CaughtUp", "member.Role.IsVotingReplica()"},
 	forceCondition("caught_up_holds_log", "engine/replication/progress.go", "r.Durable >= r.rejoinIndex"),
 	{"successor_lacks_orphans", "metadata/fence.go", "return !f.Replaced.Contains(node)", "return true"},
 	forceCondition("stamp_before_truncation", "engine/replication/reconcile.go", "view.StampedTruncation == l.truncation.count"),

@@ -70,7 +70,7 @@ func (o *oracle) hasLossCause(loss *metadata.Loss) bool {
 func (o *oracle) findSuspectSlots(epoch uint64) (suspects, replaced api.NodeSet) {
 	for _, state := range o.controlStates {
 		if state.Epoch >= epoch {
-			replaced |= state.GetReplicas() &^ state.GetCaughtUpReplicas()
+			replaced |= state.GetVotingReplicas() &^ state.GetCaughtUpReplicas()
 		}
 	}
 	var crashed api.NodeSet

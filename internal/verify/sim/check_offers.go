@@ -92,7 +92,7 @@ func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 		isRunning := view.AnsweringNodes.Contains(member.ID) && !fence.IsExpired
 		var offeredIndex uint64
 		switch {
-		case member.Witness:
+		case !member.Role.IsVotingReplica():
 		case report.Epoch == command.Epoch && report.Incarnation == member.Incarnation:
 			isRunning = isRunning || p.engineHost.Now()-p.offers.reportedAt[member.ID] < time.Second
 			for _, end := range report.Orphans {

@@ -29,7 +29,7 @@ func (s *simulation) requireGroupFloor() {
 	isolated := s.listMembers(func(n *node) bool { return n.isDataNode() && n.group == s.findLeader().group })
 	s.random.Shuffle(len(isolated), func(i, j int) { isolated[i], isolated[j] = isolated[j], isolated[i] })
 	isolated = isolated[:(len(isolated)+1)/2]
-	if 2*len(isolated) >= s.state.GetReplicas().Count() || s.meetsLogGrant(listSlots(isolated)) {
+	if 2*len(isolated) >= s.state.GetVotingReplicas().Count() || s.meetsLogGrant(listSlots(isolated)) {
 		return
 	}
 	members, table := s.state.Members, s.state.ListClientTables()[index].Name

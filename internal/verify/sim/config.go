@@ -54,7 +54,7 @@ func (t topology) listMembers() (members []metadata.Member) {
 		}
 	}
 	if t.hasWitness {
-		members = append(members, metadata.Member{Name: "w1", Witness: true})
+		members = append(members, metadata.Member{Name: "w1", Role: metadata.RoleWitness})
 	}
 	return members
 }

@@ -20,7 +20,7 @@ type ruleContext struct {
 func newRuleContext(state *metadata.State, leader *node) ruleContext {
 	context := ruleContext{groups: map[string]api.NodeSet{}, leader: leader}
 	for i := range state.Members {
-		if member := &state.Members[i]; !member.Witness && !member.Adding && !member.Leaving {
+		if member := &state.Members[i]; member.Role.IsVotingReplica() && !member.Adding && !member.Leaving {
 			set := newNodeSet(leader.simulation.findNode(member.Name))
 			context.groups[member.Group] |= set
 			context.cluster |= set
