@@ -1,10 +1,13 @@
-# F293: a rolled-back `ASYNC` write had no loss record
+# F293: the oracle demanded a loss record for a write that no client had a receipt for
 
-**Open.** The cause is not established, and no fix was tried. It was not shown on real processes.
+**Found by** simulator seed 93329161 at bbe9588a, checker `loss_record`.
 
-**Found by** simulator seed 93329161, checker `loss_record`.
+**How it showed.** On four data nodes and a witness, the leader returned as a recent image without an `ASYNC` write. The fence lifted without a loss, and no record named the write.
 
-**How it shows.** On four data nodes and a witness, the leader returns as a recent image without a write that only it had stored. The fence lifts without a loss, and no record names the write later.
-That resembles F91, but the oracle's excuses for that bug do not cover it.
+**Wrong guess.** It resembled F91, so the product was suspected.
 
-**Test.** The expected failure `TestKnownBugF293…` runs the seed.
+**Cause.** The oracle. It counted a receipt once the leader had *sent* it. These went to a gateway that was cut off, whose clients got `UNKNOWN`. That was the only recorded gateway, and its report proved that no client had lost a confirmed write.
+
+**Fix.** After an unnoticed rollback, `hasTrace` demands a loss record only if a client has received the receipt. This relaxes a check, so a second model-written review examined it, and the guarantees now say that `LOSSES` covers the writes whose receipts were delivered.
+
+**Test.** `TestWriteWithAnUndeliveredReceiptNeedsNoLossRecord`, which the former oracle rejects.

@@ -1,10 +1,12 @@
-# F294: a healed cluster did not recover fully
+# F294: the simulator awaited a rejection that the design does not promise
 
-**Open.** The cause is not established, and no fix was tried. It was not shown on real processes.
+**Found by** simulator seed 93291308 at bbe9588a, checker `progress`.
 
-**Found by** simulator seed 93291308, checker `progress`.
+**How it showed.** After five failed mounts and a `declare-lost`, the fence lifted and a leader accepted writes, but the check for a complete recovery still failed after 30 s.
 
-**How it shows.** Nine data nodes and a witness have had five failed mounts and one `declare-lost`. The fence lifts and a leader accepts writes, but the check for a complete recovery still fails after 30 s.
-Which of its conditions fails was not examined.
+**Cause.** The fault injector. It assumed that the disk check notices every deleted orphan log. That holds for orphans from a truncation, which a stamp precedes. b3's had been relayed to it 34 ms earlier, and no stamp covered it yet.
+The cluster was healthy, and the checker awaited a new incarnation of b3.
 
-**Test.** The expected failure `TestKnownBugF294…` runs the seed.
+**Fix.** The injector treats the deletion of a relayed orphan log that no stamp covers as an unnoticed rollback, which it injects only within the rollback limit.
+
+**Tests.** `TestDeletionOfAnUnstampedOrphanLogIsARollback` fails with the former injector. The excuse would also hide a stamp that never covers such a log, so `TestStampCoversARelayedOrphanLog` bounds the interval.

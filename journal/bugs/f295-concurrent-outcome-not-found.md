@@ -1,11 +1,11 @@
-# F295: the oracle rejects `not_found` for a write that is lost later
+# F295: the oracle rejected `not_found` for a write that was lost later
 
-**Open.** No fix was tried.
+**Found by** simulator seed 93463926 at bbe9588a, checker `outcome`.
 
-**Found by** simulator seed 93463926, checker `outcome`.
+**How it showed.** An `OUTCOME` answered `not_found` 2 ms before the receipt of its write. The write was lost and listed later, and the oracle rejected the reply.
 
-**How it shows.** An `OUTCOME` is sent just after its write, and answers `not_found` 2 ms before that write's receipt. The write is lost and listed later, and the oracle rejects the reply.
+**Cause.** The oracle. It checks only the queries that follow the end of the gateways' reports. A run that needs `recover` never gets there, and leaves `reportsEndedAt` at 0, so every query counted.
 
-**Suspected cause.** The oracle, since the two calls overlap. That was not verified, so the check is unchanged.
+**Fix.** No query counts in such a run.
 
-**Test.** The expected failure `TestKnownBugF295…` runs the seed.
+**Test.** `TestOutcomeBeforeALostWriteMayBeNotFound`, which the former oracle rejects.
