@@ -19,7 +19,7 @@ import (
 //
 // A process that fails the first step enters phaseRejected, as evidence.go explains.
 //
-// Up to metadata.State.GetRollbackLimit disks may have rolled back, this node's included. So the set must stay
+// Up to metadata.State.GetCheckRollbackLimit disks may have rolled back, this node's included. So the set must stay
 // decisive without that many peers, less one, that have lost their disks or have not finished their own checks.
 // A new incarnation has forgotten nothing, so it only writes its Run. cleanstop.go has a shorter proof.
 

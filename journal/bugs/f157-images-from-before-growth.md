@@ -27,5 +27,5 @@ A node does not answer an unknown member before it has that member's membership.
 **Tests.** `TestImagesOfAnEarlierClusterAwaitTheAddedNodes` in `internal/node`, and `TestImagesOfAnEarlierClusterAreRefutedAfterTheyHaveLed` in `internal/control`.
 
 **Still open.** With their old configuration files the images serve until a member reaches them, for the reason given under F2. From reading, the same holds if an earlier member that missed the growth has kept running and ends their wait.
-Two images that were taken during the addition of a fifth data node are not covered either, if the only other member that they reach has missed its promotion: see [F177](f177-unfinished-addition-blocks-restart.md).
+Images from during the addition of a fifth data node were not covered either, until [F296](f296-images-from-an-addition.md).
 The expected failure is `TestKnownBugF157…` in `internal/control`.

@@ -8,6 +8,6 @@
 
 **Fix.** Only nodes that the disk does not list are awaited. Each refusal during that wait, also of `status` and `/readyz`, names them and the remedy.
 
-**Cost.** An image from the middle of an addition is checked with the rollback limit of its own time.
+**Cost.** An image from the middle of an addition is checked with the rollback limit of its own time. That became [F296](f296-images-from-an-addition.md).
 
 **Tests.** `TestPossibleAdditions` and `TestImagesOfAnEarlierClusterAwaitTheAddedNodes`.
