@@ -19,7 +19,7 @@ func ComputeFingerprint(operations []Operation) uint64 {
 			fields = binary.LittleEndian.AppendUint64(fields, operation.Version.Epoch)
 			fields = binary.LittleEndian.AppendUint64(fields, operation.Version.Index)
 		}
-		if operation.Kind == OpAdd {
+		if operation.GetOperands() == CounterOperands {
 			for _, number := range [...]int64{operation.Delta, operation.Min, operation.Max} {
 				fields = binary.LittleEndian.AppendUint64(fields, uint64(number))
 			}

@@ -30,56 +30,6 @@ func HashRequestID(text []byte) RequestID {
 	return RequestID(digest[:16])
 }
 
-// OperationKind selects what an Operation does.
-type OperationKind uint8
-
-// Operation kinds.
-const (
-	OpPut OperationKind = iota
-	OpDelete
-	OpAdd
-	OpCheck
-)
-
-// Condition is the precondition of an Operation.
-type Condition uint8
-
-// Conditions.
-const (
-	Unconditional Condition = iota
-	IfAbsent
-	IfVersion
-	IfExists
-	// IfTombstone belongs to resubmissions. The key is absent, and Version is the position of its tombstone, or zero
-	// without one.
-	IfTombstone
-	// IfLastReplaced belongs to resubmissions, from cluster version 4 on. The key is present, and Version is the
-	// position of its last recorded put or delete, or zero without one. Later ADDs do not count.
-	IfLastReplaced
-)
-
-// Operation is one step of a transaction. It observes the earlier operations of its transaction.
-type Operation struct {
-	Kind       OperationKind
-	Condition  Condition
-	TTLSeconds uint32 // OpPut only; 0 means no expiry.
-	Table      []byte
-	Key        []byte
-	Value      []byte   // OpPut only.
-	Version    Position // Only if HasVersion.
-	// OpAdd only. Min and Max are math.MinInt64 and math.MaxInt64 when the client gave none.
-	Delta, Min, Max int64
-}
-
-// HasVersion reports whether the condition uses Version.
-func (o *Operation) HasVersion() bool { return o.Condition == IfVersion || o.ReadsTombstone() }
-
-// ReadsTombstone reports whether the condition needs storage.Store.GetTombstone.
-func (o *Operation) ReadsTombstone() bool { return o.Condition >= IfTombstone }
-
-// ReadsKey reports whether the result depends on the state of the key.
-func (o *Operation) ReadsKey() bool { return o.Kind == OpAdd || o.Condition != Unconditional }
-
 // RequestKind selects what a Request does.
 type RequestKind uint8
 

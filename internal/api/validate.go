@@ -79,7 +79,7 @@ func validateOperations(operations []Operation, framingBytes int) *Error {
 			valueBytes = max(valueBytes-framingBytes, 0)
 		}
 		switch {
-		case operation.Kind > OpCheck || operation.Condition > IfLastReplaced:
+		case operation.Kind >= OperationKindCount || operation.Condition >= ConditionCount:
 			return Errorf(CodeErr, "invalid operation kind %d or condition %d", operation.Kind, operation.Condition)
 		case len(operation.Table) > MaxTableNameBytes:
 			return newLimitError("table name", len(operation.Table), MaxTableNameBytes)

@@ -24,7 +24,7 @@ func (u *keyUses) addReads(request *api.Request) {
 		u.hasSnapshot = u.hasSnapshot || createsSnapshot(request)
 	default:
 		for i := range request.Operations {
-			if operation := &request.Operations[i]; operation.Kind == api.OpAdd || operation.Condition != api.Unconditional {
+			if operation := &request.Operations[i]; operation.ReadsKey() {
 				u.reads[tableKey{string(operation.Table), string(operation.Key)}] = true
 			}
 		}
@@ -55,7 +55,7 @@ type keySet map[tableKey]bool
 
 func (s keySet) addWrites(request *api.Request) {
 	for i := range request.Operations {
-		if operation := &request.Operations[i]; operation.Kind != api.OpCheck {
+		if operation := &request.Operations[i]; operation.WritesKey() {
 			s[tableKey{string(operation.Table), string(operation.Key)}] = true
 		}
 	}

@@ -304,10 +304,10 @@ func AppendOperation(buffer []byte, operation *api.Operation) []byte {
 	if operation.HasVersion() {
 		buffer = wire.AppendPosition(buffer, operation.Version)
 	}
-	switch operation.Kind {
-	case api.OpPut:
+	switch operation.GetOperands() {
+	case api.ValueOperands:
 		return wire.AppendUint(wire.AppendBytes(buffer, operation.Value), uint64(operation.TTLSeconds))
-	case api.OpAdd:
+	case api.CounterOperands:
 		return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, operation.Delta), operation.Min), operation.Max)
 	default:
 		return buffer
@@ -323,15 +323,15 @@ func ReadOperation(reader *wire.Reader, operation *api.Operation) {
 	if operation.HasVersion() {
 		operation.Version = reader.Position()
 	}
-	switch operation.Kind {
-	case api.OpPut:
+	switch operation.GetOperands() {
+	case api.ValueOperands:
 		operation.Value = reader.Bytes()
 		seconds := reader.Uint()
 		if seconds > math.MaxUint32 {
 			reader.Fail()
 		}
 		operation.TTLSeconds = uint32(seconds)
-	case api.OpAdd:
+	case api.CounterOperands:
 		operation.Delta = reader.Int()
 		operation.Min = reader.Int()
 		operation.Max = reader.Int()

@@ -4,6 +4,7 @@ package lostlist
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
@@ -69,14 +70,14 @@ type Operation struct {
 // NewOperation converts a valid operation.
 func NewOperation(source *api.Operation) Operation {
 	operation := Operation{
-		Kind:  [...]string{"put", "delete", "add", "check"}[source.Kind],
+		Kind:  strings.ToLower(source.Kind.Properties().Name),
 		Table: string(source.Table), Key: source.Key, TTLSeconds: source.TTLSeconds, IfVersion: source.Version,
 		IfAbsent: source.Condition == api.IfAbsent, IfExists: source.Condition == api.IfExists,
 	}
-	if source.Kind == api.OpPut {
+	if source.GetOperands() == api.ValueOperands {
 		operation.Value = new(strictjson.Bytes(source.Value))
 	}
-	if source.Kind != api.OpAdd {
+	if source.GetOperands() != api.CounterOperands {
 		return operation
 	}
 	operation.Delta = new(source.Delta)

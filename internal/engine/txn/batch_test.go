@@ -62,7 +62,7 @@ func TestPreparationLeavesALargeValueToAWorker(t *testing.T) {
 	f.applyAll()
 	get := api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k")}
 	prepared := f.prepare(get)
-	require.Empty(t, prepared.requests[0].keys[0].value.Data)
+	require.Empty(t, prepared.requests[0].keys[0].Value.Data)
 	require.Equal(t, value, string(f.commitBatch(f.open(get, prepared)).Value))
 }
 

@@ -39,15 +39,15 @@ func (c *catalogChecks) resolveTables(r *prefetchedRequest) (fenceError, err *ap
 	isBlind, hasSynchronousFence, acceptsGeneratedID := true, false, true
 	for i := range r.Operations {
 		operation := &r.Operations[i]
-		if t == nil || t.ID != r.keys[i].table {
+		if t == nil || t.ID != r.keys[i].Table {
 			var tableErr *api.Error
-			t, tableErr = c.catalog.resolve(operation.Table, r.keys[i].table)
+			t, tableErr = c.catalog.resolve(operation.Table, r.keys[i].Table)
 			if tableErr != nil {
 				err = cmp.Or(err, tableErr)
 				continue
 			}
 		}
-		if operation.Kind != api.OpCheck && !slices.Contains(c.writtenTables, t) {
+		if operation.WritesKey() && !slices.Contains(c.writtenTables, t) {
 			c.writtenTables = append(c.writtenTables, t)
 		}
 		isBlind = isBlind && !operation.ReadsKey()
@@ -82,7 +82,7 @@ func (c *catalogChecks) resolveTables(r *prefetchedRequest) (fenceError, err *ap
 func (c *catalogChecks) checkDictionaries(r *prefetchedRequest) *api.Error {
 	for i := range r.Operations {
 		id := storedvalue.GetDictionaryID(r.Operations[i].Value)
-		if id != 0 && c.catalog.dictionaryTables[id] != r.keys[i].table {
+		if id != 0 && c.catalog.dictionaryTables[id] != r.keys[i].Table {
 			return api.Errorf(api.CodeRefused,
 				"a value cannot be decompressed: table %q was dropped and created again while the write was in progress, "+
 					"or the router sent a damaged value", r.Operations[i].Table)

@@ -8,7 +8,7 @@ import (
 
 // A write under a table grant can commit, or be merged, without any majority. A deposed leader whose clocks have
 // stopped would evaluate it on outdated rows, and order it before writes that its successor has already acknowledged.
-// Holding the receipt is not enough, because the merge takes every logged write that may have had one.
+// Delaying the receipt is not enough, because the merge takes every logged write that may have had one.
 //
 // So such a write is logged only once a majority has confirmed the epoch after its arrival. It then precedes the
 // successor's work in real time, as it does in the log. The later requests of its session wait with it.
@@ -25,27 +25,16 @@ func (s *Sequencer) needsConfirmation(r *prefetchedRequest, writeScope *commit.S
 	return s.tracker.MayHaveTableGrant(writeScope, s.writtenTables[0].ID)
 }
 
-// sequenceOrHold is sequenceOnce, but leaves a write that needs a round unsequenced in q.
-func (s *Sequencer) sequenceOrHold(q *Queue, r *prefetchedRequest) {
-	r.isUnconfirmed = false
-	s.sequenceOnce(q, r)
-	if r.isUnconfirmed {
-		r.isSequenced = false
-		r.batch.sequencedCount--
-		q.unconfirmed = append(q.unconfirmed, r)
-	}
-}
-
 // HasUnconfirmed reports whether a write waits for a round.
 func (q *Queue) HasUnconfirmed() bool { return len(q.unconfirmed) > 0 }
 
 // SetConfirmedTag says that a round has followed the arrival of every request up to tag.
 func (q *Queue) SetConfirmedTag(tag uint64) { q.confirmedTag = tag }
 
-// releaseConfirmed makes the held writes ready that have had their round, or have been abandoned.
+// releaseConfirmed makes the unconfirmed writes ready that have had their round, or have been abandoned.
 func (q *Queue) releaseConfirmed() {
 	q.unconfirmed = slices.DeleteFunc(q.unconfirmed, func(r *prefetchedRequest) bool {
-		isReady := r.isSequenced || r.Tag <= q.confirmedTag
+		isReady := r.state.isFinal() || r.Tag <= q.confirmedTag
 		if isReady {
 			q.ready.PushBack(r)
 		}

@@ -63,7 +63,7 @@ func (s *Sequencer) sequenceAttempt(r *prefetchedRequest) *api.Error {
 	}
 	s.caller.IsOpenRequest = s.state.GetClusterVersion() >= api.ClusterVersion4
 	err := s.sequenceWrite(r)
-	isPostponed := r.needsRenewal || r.isUnconfirmed || r.isDiscarded
+	isPostponed := r.state != stateSequenced
 	if !isPostponed && s.tracker.WaitingCount == waitingCount && (err == nil || err.DeniesEffect()) {
 		s.failed.addAttempt(r.User, &s.caller.Attempt, s.now)
 	}

@@ -191,8 +191,9 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 			s.host.CountEvent("keys_expired")
 		}
 		scan.batch = s.OpenBatch(scan.requests, nil)
+		scan.batch.isExpiry = true
 		for i := range scan.batch.requests {
-			scan.batch.requests[i].isExpiry = true
+			scan.batch.requests[i].transaction.PlanExpiry()
 		}
 		s.Prefetch(scan.batch)
 	})
@@ -228,27 +229,23 @@ func (e *Expirer) finishScan(now host.Time) {
 }
 
 func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
-	s, key, name := e.sequencer, &r.keys[0], r.Operations[0].Key
+	s := e.sequencer
 	s.dependencies = s.dependencies[:0]
 	s.predecessors = s.predecessors[:0]
 	s.writtenTables = nil
-	s.readKey(key, name)
+	isExpired := r.transaction.EvaluateExpiry(s.getEnvironment(), unixMillis)
 	client := &e.independent
 	if len(s.dependencies) > 0 {
 		client = &e.dependent
 	}
 	client.waitingCount++
 	s.caller = commit.Caller{Client: client, Tag: r.Tag, Kind: r.Kind}
-	if key.value.ExpiresAt == 0 || key.value.ExpiresAt > unixMillis {
+	if !isExpired {
 		s.tracker.AddRead(s.caller, new(api.Response), s.dependencies)
 		return
 	}
-	pending := r.pending
-	write := &pending.entry.Writes[0]
-	write.Value = key.value.Data
-	write.ExpiresAt = key.value.ExpiresAt
-	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
-	s.logWrite(pending, e.scope)
+	s.predecessors = s.overlay.appendPredecessors(s.predecessors, r.pending)
+	s.logWrite(r.pending, e.scope)
 }
 
 func (s *expiryScan) isFull() bool {

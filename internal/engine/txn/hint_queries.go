@@ -94,7 +94,7 @@ func selectReplica(candidates api.NodeSet, keyHash uint64) api.NodeID {
 // requestHints reports whether r now waits for a replica.
 func (s *HintSource) requestHints(r *prefetchedRequest) bool {
 	q := &s.queries
-	if q.replicas == 0 || r.isExpiry || len(r.Operations) > forward.MaxHintedOperations {
+	if q.replicas == 0 || r.batch.isExpiry || len(r.Operations) > forward.MaxHintedOperations {
 		return false
 	}
 	s.applyRecentHints(r)
@@ -110,19 +110,19 @@ func (s *HintSource) requestHints(r *prefetchedRequest) bool {
 		}
 	}
 	q.requestCount++
-	replica := selectReplica(q.replicas&^q.overdue, key.hash)
+	replica := selectReplica(q.replicas&^q.overdue, key.Hash)
 	if replica == api.NoNode || q.requestCount%unhintedPeriod == 0 {
 		return false
 	}
 	q.addReads(r, hintWait{request: r, replica: replica, startedAt: now})
-	r.awaitsHints = true
+	r.state = stateAwaitingHints
 	r.batch.hintWaitCount++
 	return true
 }
 
 func (q *hintQueries) addReads(r *prefetchedRequest, wait hintWait) {
 	for i := range r.keys {
-		if !r.keys[i].needsValue {
+		if !r.keys[i].NeedsValue {
 			continue
 		}
 		name, options := r.describeRead(i)
@@ -131,7 +131,7 @@ func (q *hintQueries) addReads(r *prefetchedRequest, wait hintWait) {
 		}
 		id := forward.HintID{Request: q.firstID + uint64(q.waits.Len()), Operation: i}
 		q.unsent[wait.replica] = append(q.unsent[wait.replica], forward.HintRead{
-			HintID: id, Table: r.keys[i].table, Key: name, Options: options,
+			HintID: id, Table: r.keys[i].Table, Key: name, Options: options,
 		})
 	}
 	q.unsentReplicas = q.unsentReplicas.With(wait.replica)
@@ -192,7 +192,7 @@ func (s *HintSource) AddHints(replica api.NodeID, hints *forward.Hints) {
 		if wait == nil {
 			continue
 		}
-		if wait.request != nil && wait.request.awaitsHints {
+		if wait.request != nil && wait.request.state == stateAwaitingHints {
 			s.applyNewHint(wait.request, hint, hints.Applied)
 		}
 		if i+1 == len(hints.Reads) || hints.Reads[i+1].Request != hint.Request {
@@ -204,10 +204,10 @@ func (s *HintSource) AddHints(replica api.NodeID, hints *forward.Hints) {
 
 // endHintWait ignores a probe, and a request whose batch was abandoned.
 func (s *HintSource) endHintWait(r *prefetchedRequest) {
-	if r == nil || !r.awaitsHints {
+	if r == nil || r.state != stateAwaitingHints {
 		return
 	}
-	r.awaitsHints = false
+	r.state = stateReading
 	r.batch.hintWaitCount--
 	s.readLocally(r)
 }

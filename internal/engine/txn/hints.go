@@ -7,6 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -76,8 +77,8 @@ func (s *HintSource) applyHint(r *prefetchedRequest, hint *forward.Hint, applied
 	key := &r.keys[hint.Operation]
 	_, options := r.describeRead(hint.Operation)
 	isSufficient := options.VersionOnly || !hint.VersionOnly
-	isUnchanged := *s.filter.getSlot(key.hash) <= applied.Index
-	isUsed = isUnchanged && isSufficient && !slices.Contains(s.fencedTables, key.table)
+	isUnchanged := *s.filter.getSlot(key.Hash) <= applied.Index
+	isUsed = isUnchanged && isSufficient && !slices.Contains(s.fencedTables, key.Table)
 	if isUsed {
 		r.setValue(key, hint.Value)
 	}
@@ -92,13 +93,13 @@ type recentHint struct {
 	value   storedvalue.Value
 }
 
-func (s *HintSource) getRecentHint(key *prefetchedKey) *recentHint {
-	return &s.recent[key.hash%uint64(len(s.recent))]
+func (s *HintSource) getRecentHint(key *evaluate.Key) *recentHint {
+	return &s.recent[key.Hash%uint64(len(s.recent))]
 }
 
 // applyNewHint takes a hint from a replica.
 func (s *HintSource) applyNewHint(r *prefetchedRequest, hint *forward.Hint, applied api.Position) {
-	if hint.Operation >= len(r.keys) || !r.keys[hint.Operation].needsValue {
+	if hint.Operation >= len(r.keys) || !r.keys[hint.Operation].NeedsValue {
 		return
 	}
 	if !s.applyHint(r, hint, applied) {
@@ -108,7 +109,7 @@ func (s *HintSource) applyNewHint(r *prefetchedRequest, hint *forward.Hint, appl
 	s.host.CountEvent("read_hints_used")
 	if r.Kind == api.KindGet {
 		recent := s.getRecentHint(&r.keys[0])
-		*recent = recentHint{r.keys[0].table, append(recent.key[:0], r.Key...), applied, hint.Value}
+		*recent = recentHint{r.keys[0].Table, append(recent.key[:0], r.Key...), applied, hint.Value}
 		recent.value.Data = nil
 	}
 }
@@ -116,10 +117,10 @@ func (s *HintSource) applyNewHint(r *prefetchedRequest, hint *forward.Hint, appl
 func (s *HintSource) applyRecentHints(r *prefetchedRequest) {
 	for i := range r.Operations {
 		key := &r.keys[i]
-		if !key.needsValue {
+		if !key.NeedsValue {
 			continue
 		}
-		if recent := s.getRecentHint(key); recent.table == key.table && bytes.Equal(recent.key, r.Operations[i].Key) {
+		if recent := s.getRecentHint(key); recent.table == key.Table && bytes.Equal(recent.key, r.Operations[i].Key) {
 			s.applyHint(r, &forward.Hint{HintID: forward.HintID{Operation: i}, VersionOnly: true, Value: recent.value},
 				recent.applied)
 		}

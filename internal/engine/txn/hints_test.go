@@ -115,7 +115,7 @@ func TestHintFromBeforeACopyIsIgnored(t *testing.T) {
 	batch := f.sequencer.OpenBatch([]api.Request{newIncrement("other")}, nil)
 	f.sequencer.Prefetch(batch)
 	f.answerQuery(newHints(pending.Version, forward.Hint{}))
-	require.True(t, batch.requests[0].keys[0].needsValue)
+	require.True(t, batch.requests[0].keys[0].NeedsValue)
 }
 
 func TestVersionThatAGetHasReadNeedsNoQuery(t *testing.T) {

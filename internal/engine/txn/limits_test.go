@@ -43,7 +43,7 @@ func TestPrefetchHoldsNoValueThatTheReplyLacks(t *testing.T) {
 	f.write(newOperation(api.OpPut, "k", strings.Repeat("x", api.MaxValueBytes)))
 	f.applyAll()
 	add := f.prefetch(api.Request{Operations: []api.Operation{newOperation(api.OpAdd, "k", "")}})
-	require.Empty(t, add.requests[0].keys[0].value.Data)
+	require.Empty(t, add.requests[0].keys[0].Value.Data)
 	require.Contains(t, f.commitBatch(add).Error.Message, "1048576 bytes is not a decimal int64")
 
 	get := api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k"), ReplyByteLimit: 1000}

@@ -6,6 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -67,14 +68,14 @@ func readLostRows(store storage.Store, r *prefetchedRequest, source storedvalue.
 // readLostRow returns the row of r's ID. The overlay has every row of a table that the prefetch did not know.
 func (s *Sequencer) readLostRow(r *prefetchedRequest, table api.TableID, kind byte) storedvalue.Value {
 	name := metadata.EncodeLostIDKey(kind, r.ID, r.GetIDOwner())
-	key := prefetchedKey{hash: s.seed.hashKey(table, name), table: table}
+	key := evaluate.Key{Hash: s.seed.hashKey(table, name), Table: table}
 	for i := range r.lostRows {
 		if row := &r.lostRows[i]; row.table == table && row.kind == kind {
-			key.value = row.value
+			key.Value = row.value
 		}
 	}
 	s.readKey(&key, name)
-	return key.value
+	return key.Value
 }
 
 // refineOutcome returns response, unless that says that no attempt has taken effect and a list of lost writes has r's

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"fmt"
+
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
@@ -128,4 +130,12 @@ func (s *Sequencer) answerAfterOutcome(record *pendingWrite, response *api.Respo
 	s.dependencies.observe(record)
 	s.tracker.AddRead(s.caller, response, s.dependencies)
 	return nil
+}
+
+// describeConflict returns the reply to r, of whose operations conflict names one.
+func describeConflict(r *prefetchedRequest, conflict *logentry.Conflict) *api.Response {
+	// Only a collision of fingerprints could make a recorded conflict name an operation that r lacks.
+	key := r.Operations[min(conflict.Operation, len(r.Operations))-1].Key
+	text := fmt.Sprintf("on key %.128q: %s", key, conflict.Cause)
+	return &api.Response{Error: api.NewConflictError(conflict.Conflict, text)}
 }

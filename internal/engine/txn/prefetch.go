@@ -20,7 +20,7 @@ const readsPerJob = 8
 func (s *Sequencer) Prefetch(batch *Batch) {
 	jobs := jobBuilder{sequencer: s, batch: batch}
 	for i := range batch.requests {
-		if r := &batch.requests[i]; !r.isPrefetched && !s.Hints.requestHints(r) {
+		if r := &batch.requests[i]; r.state.isReading() && !s.Hints.requestHints(r) {
 			jobs.addRequest(r)
 		}
 	}
@@ -41,7 +41,7 @@ type jobBuilder struct {
 func (b *jobBuilder) addRequest(r *prefetchedRequest) {
 	readCount := b.sequencer.planQuery(r) + r.countUnreadKeys()
 	if readCount == 0 && !r.needsRecord {
-		r.markPrefetched()
+		r.finishReading()
 		return
 	}
 	// A request that may be slow shares its job with no other.
@@ -71,7 +71,7 @@ func (b *jobBuilder) startJob() {
 		batch.jobCount--
 		s.ReadLoad.addSample(reader.keyCount, reader.keyDuration)
 		for _, r := range requests {
-			r.markPrefetched()
+			r.finishReading()
 		}
 	})
 }
@@ -127,7 +127,7 @@ func (p *prefetcher) readAll(requests []*prefetchedRequest) error {
 // read looks up a position before any row, so that the rows include a merged write that it finds.
 func (p *prefetcher) read(r *prefetchedRequest) error {
 	if r.Consistency == api.AtSnapshot {
-		result, err := storeread.ReadSnapshot(p.store, r.keys[0].table, r.Request, p.unixMillis)
+		result, err := storeread.ReadSnapshot(p.store, r.keys[0].Table, r.Request, p.unixMillis)
 		r.snapshotResult = &result
 		return err
 	}
@@ -136,7 +136,7 @@ func (p *prefetcher) read(r *prefetchedRequest) error {
 			return err
 		}
 	}
-	if r.Kind == api.KindRange && r.keys[0].table != 0 {
+	if r.Kind == api.KindRange && r.keys[0].Table != 0 {
 		return p.readRange(r)
 	}
 	keyCount, start := r.countUnreadKeys(), p.host.Now()
@@ -153,7 +153,7 @@ func (p *prefetcher) read(r *prefetchedRequest) error {
 
 func (p *prefetcher) readRange(r *prefetchedRequest) (err error) {
 	r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{
-		Table: r.keys[0].table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.isSpilled,
+		Table: r.keys[0].Table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.isSpilled,
 		StopBytes: r.ReplyByteLimit, SpareCount: r.rangeLimit - forward.GetRowLimit(r.Request),
 		MaxStepCount: forward.GetMaxStepCount(r.Request),
 	})

@@ -50,12 +50,12 @@ func (s *Sequencer) Admit(now host.Time, q *Queue, batch *Batch, operationBudget
 		switch last := q.lastWaiting[r.Session]; {
 		case last != nil:
 			last.nextInSession = r
-		case r.isPrefetched:
-			s.sequenceOrHold(q, r)
+		case !r.state.isReading():
+			s.sequenceOnce(q, r)
 		default:
 			r.isFirstInSession = true
 		}
-		if !r.isSequenced && r.Session != 0 {
+		if !r.state.isFinal() && r.Session != 0 {
 			q.lastWaiting[r.Session] = r
 		}
 		*operationBudget -= s.takeCost(r)
@@ -79,10 +79,10 @@ func (s *Sequencer) SequenceReady(now host.Time, q *Queue, operationBudget *int)
 	}
 	for q.ready.Len() > 0 && *operationBudget > 0 {
 		r := q.ready.PopFront()
-		if !r.isSequenced {
-			s.sequenceOrHold(q, r)
+		if !r.state.isFinal() {
+			s.sequenceOnce(q, r)
 			*operationBudget -= s.takeCost(r)
-			if r.isUnconfirmed {
+			if r.state == stateUnconfirmed {
 				continue
 			}
 			r.batch.releaseIfSequenced()
@@ -91,7 +91,7 @@ func (s *Sequencer) SequenceReady(now host.Time, q *Queue, operationBudget *int)
 		r.nextInSession = nil
 		if next == nil {
 			delete(q.lastWaiting, r.Session)
-		} else if next.isPrefetched || next.isSequenced {
+		} else if !next.state.isReading() {
 			q.ready.PushBack(next)
 		} else {
 			next.isFirstInSession = true
@@ -109,16 +109,18 @@ func (b *Batch) releaseIfSequenced() {
 func (b *Batch) Abandon() {
 	for i := range b.requests {
 		r := &b.requests[i]
-		r.isSequenced = true
-		r.awaitsHints = false
+		r.state = stateDiscarded
 		r.endWait()
 	}
 	b.hintWaitCount = 0
 	b.Release()
 }
 
-func (r *prefetchedRequest) markPrefetched() {
-	r.isPrefetched = true
+// finishReading records that r needs no further read. Its batch may have been abandoned meanwhile.
+func (r *prefetchedRequest) finishReading() {
+	if r.state.isReading() {
+		r.state = stateReady
+	}
 	r.endWait()
 }
 

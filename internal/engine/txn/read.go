@@ -22,7 +22,7 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 		return nil
 	}
 	key := &r.keys[0]
-	t, err := s.catalog.resolve(r.Table, key.table)
+	t, err := s.catalog.resolve(r.Table, key.Table)
 	if err != nil {
 		return err
 	}
@@ -41,10 +41,10 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 	response := api.Response{InDoubt: t.fenceError != nil}
 	if r.Kind == api.KindGet {
 		s.readKey(key, r.Key)
-		response.Found = key.value.Found
-		response.Value = key.value.Data
-		response.Version = key.value.Version
-		response.ExpiresAt = key.value.ExpiresAt
+		response.Found = key.Value.Found
+		response.Value = key.Value.Data
+		response.Version = key.Value.Version
+		response.ExpiresAt = key.Value.ExpiresAt
 	} else {
 		response.Rows, response.Next = s.mergeRange(r, t.ID)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
@@ -27,8 +28,51 @@ type Appender interface {
 	Suspend(index uint64)
 }
 
-// Sequencer serves one epoch. Requests reach it only after every inherited entry has been applied, and it
-// sequences them only while the leader holds the lease.
+// Sequencer gives the requests of one epoch their serial order. Requests reach it only after every inherited entry has
+// been applied, and it sequences them only while the leader holds the lease.
+//
+// It runs on the leader's loop, so the time that it spends on one write bounds the throughput of the cluster, and any
+// wait would stop every client. It therefore never waits for the disk, for a replica, or for an earlier write to commit.
+// Whatever does not depend on the order of requests happens before, on other goroutines. A request has these stages:
+//
+//  1. Prepare (batch.go, request.go) runs on the goroutine that received the batch. It hashes the keys, checks what
+//     follows from the catalog alone, lays out the entry, and makes the reads that memory serves.
+//  2. OpenBatch registers the batch. From then on the overlay keeps every write that the batch's reads may miss, which
+//     is why this stage precedes the slow reads. If the overlay has already dropped one, the preparation is repeated.
+//  3. Prefetch (prefetch.go, hints.go) has workers or replicas make the remaining reads. Their results may be outdated
+//     by the time they are used, and stage 5 corrects that.
+//  4. Admit (queue.go) restores the order of each session, because reads finish in any order. Other sessions overtake.
+//  5. sequenceOnce handles one request without interruption, and that moment is its position in the serial order. It
+//     lays the overlay over the prefetched rows, and answers a read or logs a write.
+//  6. commit.Tracker sends the response, once the write's scope is met and everything that the request read is final.
+//  7. SetApplied (eviction.go) drops from the overlay the applied writes that no open batch can have missed.
+//
+// The overlay (overlay.go) indexes the logged writes that a read of the store may not have seen, committed or not. A
+// request that reads an uncommitted write there does not wait for it, but records it as a dependency, and aborts with
+// it. Otherwise each write to a hot key would cost a round of replication.
+//
+// Within stage 5, a write (write.go) takes these steps:
+//
+//   - It checks the user's rights first, so that a user without them learns nothing of the data or of an ID.
+//   - It looks up the request ID (identity.go) before any other refusal. A resend must get the outcome of its first
+//     attempt, even if the table has since been dropped or fenced, or the leader is overloaded.
+//   - It checks the age of an ID that was not found (age.go), because the store may have forgotten its outcome.
+//   - It checks fences and admission (checks.go, admit.go), and waits for a round if a table grant could commit it
+//     (confirmation.go). Nothing has been logged or read yet, so the write can be refused, or start again later.
+//   - Package evaluate computes its rows, or its conflict. A conflict under a client's ID is logged (outcomes.go), so
+//     that no other attempt of the request can succeed later.
+//   - logWrite gives the entry to the log, the overlay and the tracker together, so the next request sees it.
+//
+// These invariants hold:
+//
+//   - A prefetched row with the overlay laid over it is the row at the end of the log, without the aborted writes.
+//   - A response that rests on an uncommitted write, or on an abort that is not yet safe, has that as a dependency.
+//   - The requests of one session are sequenced in order. After a deferral, its later requests are discarded until the
+//     gateway knows of that (deferral.go).
+//   - An entry carries whole rows, and is immutable once appended. Nothing after the sequencer evaluates an operation.
+//
+// The Expirer (expiry.go) proposes deletes from a scan of the store. They are prefetched, evaluated and logged like a
+// client's, but have no session, ID or admission.
 type Sequencer struct {
 	// safeIndexScope commits the writes of unused_ids.go.
 	safeIndexScope *commit.Scope
@@ -63,6 +107,7 @@ type Sequencer struct {
 	overlayBytes, suspendedBytes fairshare.Accounts
 	state                        *metadata.State
 	catalog                      *catalog
+	environment                  evaluate.Environment
 	seed                         hashSeed
 	overlay                      overlay
 	outcomes                     outcomeOverlay
@@ -118,6 +163,10 @@ func NewSequencer(
 func (s *Sequencer) SetState(state *metadata.State, getAwaited func(*metadata.Fence) api.NodeSet) {
 	previous := s.catalog
 	s.state, s.catalog = state, newCatalog(state, s.seed, getAwaited)
+	s.environment = evaluate.Environment{Epoch: state.Epoch, Refresher: overlayRefresher{s}}
+	if state.GetClusterVersion() >= api.ClusterVersion4 {
+		s.environment.Catalog = s.catalog.logged
+	}
 	s.Scopes.setState(state)
 	s.Hints.setState(state.Epoch, s.catalog.logged.Fenced)
 	if previous == nil || !reflect.DeepEqual(previous.logged, s.catalog.logged) {
@@ -130,30 +179,36 @@ func (s *Sequencer) prepareSequencing(now host.Time) {
 	s.Scopes.expireInline(now)
 }
 
-// sequenceOnce evaluates a prefetched request, or discards it if it follows a deferral.
+// sequenceOnce moves a request whose reads are complete to a final state, or to stateUnconfirmed.
 func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
-	request.isSequenced = true
-	request.batch.sequencedCount++
 	deferrals := &q.Deferrals
 	deferrals.knownCount = request.batch.DeferralCount
 	if request.Session != 0 && deferrals.isBlocked(request.Session) {
+		request.state = stateDiscarded
+		request.batch.sequencedCount++
 		return
 	}
+	request.state = stateSequenced
 	s.caller = commit.Caller{Client: q.client, Tag: request.Tag, Kind: request.Kind, User: request.User}
 	s.dependencies = s.dependencies[:0]
 	s.predecessors = s.predecessors[:0]
-	if err := s.sequenceRequest(request); err != nil {
+	switch err := s.sequenceRequest(request); {
+	case err != nil:
 		s.caller.Respond().Error = err
-	} else if request.isDiscarded {
+	case request.state == stateUnconfirmed:
+		q.unconfirmed = append(q.unconfirmed, request)
+		return
+	case request.state == stateDiscarded:
 		deferrals.setLastNumber(request.Session, math.MaxUint64)
-	} else if request.requiredByteLimit > 0 || request.needsRenewal {
+	case request.state == stateNeedsRenewal || request.requiredByteLimit > 0:
 		response := s.caller.Respond()
 		response.RequiredByteLimit = request.requiredByteLimit
-		response.NeedsRenewal = request.needsRenewal
+		response.NeedsRenewal = request.state == stateNeedsRenewal
 		if request.Session != 0 {
 			deferrals.blockSession(request.Session)
 		}
 	}
+	request.batch.sequencedCount++
 }
 
 // sequenceRequest returns an error that depends on no unresolved write, defers the request, or

@@ -6,6 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -35,10 +36,10 @@ func (c *catalog) addFlaggedTable(epoch uint64) {
 // findResubmittedTable returns the lost-write table of which r resubmits a write, or 0.
 func (r *prefetchedRequest) findResubmittedTable(c *catalog) api.TableID {
 	last := len(r.Operations) - 1
-	if last < 1 || r.Operations[last].Condition != api.IfAbsent || !slices.Contains(c.flaggedTables, r.keys[last].table) {
+	if last < 1 || r.Operations[last].Condition != api.IfAbsent || !slices.Contains(c.flaggedTables, r.keys[last].Table) {
 		return 0
 	}
-	return r.keys[last].table
+	return r.keys[last].Table
 }
 
 // mayUseLostID reports whether r is a write or a CANCEL whose ID may be flagged.
@@ -57,7 +58,7 @@ func (s *Sequencer) isUnusedID(r *prefetchedRequest, table api.TableID) bool {
 
 // isReport reports whether r, a write, stores rows of a list whose IDs are flagged.
 func (r *prefetchedRequest) isReport(c *catalog) bool {
-	return len(r.Operations) > 0 && slices.Contains(c.flaggedTables, r.keys[0].table)
+	return len(r.Operations) > 0 && slices.Contains(c.flaggedTables, r.keys[0].Table)
 }
 
 // deriveReportedKey returns the api.Request.DeriveKey of the ID that rowKey lists, or zero for another kind of row.
@@ -130,7 +131,7 @@ func (s *Sequencer) clearUnusedFlag(table api.TableID, key []byte, index uint64)
 	caller, writtenTables, dependencies := s.caller, s.writtenTables, slices.Clone(s.dependencies)
 	internal := prefetchedRequest{
 		Request: &api.Request{Operations: []api.Operation{{Key: key, Value: lostwrite.EncodeIndex(index)}}},
-		keys:    []prefetchedKey{{hash: s.seed.hashKey(table, key), table: table}},
+		keys:    []evaluate.Key{{Hash: s.seed.hashKey(table, key), Table: table}},
 	}
 	internal.planWrites()
 	s.caller = commit.Caller{Client: discardedResponses{}, Kind: api.KindWrite, User: caller.User}

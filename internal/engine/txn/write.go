@@ -3,20 +3,15 @@ package txn
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
-	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 )
 
-func newWrite(operation *api.Operation, table api.TableID) logentry.Write {
-	return logentry.Write{Table: table, Key: operation.Key, Value: operation.Value, Delete: operation.Kind == api.OpDelete}
-}
-
-// planWrites builds r.pending as far as the operations alone determine it.
+// planWrites builds r.pending as far as the operations alone determine it. r.keys have their tables and hashes.
 func (r *prefetchedRequest) planWrites() {
 	pending := newPendingWrite(len(r.Operations))
 	pending.entry.Kind = logentry.KindWrite
@@ -26,19 +21,12 @@ func (r *prefetchedRequest) planWrites() {
 	pending.entry.User = r.User
 	pending.idLink.hash = r.keyHash
 	r.pending = pending
-	r.isStatic = true
+	r.transaction = evaluate.Plan(r.Operations, r.keys, &pending.entry)
+	pending.links = pending.links[:len(pending.entry.Writes)]
 	for i := range r.Operations {
-		operation, key := &r.Operations[i], &r.keys[r.keys[i].firstUse]
-		r.isStatic = r.isStatic && !operation.ReadsKey() && operation.TTLSeconds == 0
-		if operation.Kind == api.OpCheck {
-			continue
+		if offset := r.transaction.GetWriteOffset(i); offset >= 0 {
+			pending.links[offset].hash = r.keys[i].Hash
 		}
-		if key.writeCount == 0 {
-			pending.entry.Writes = append(pending.entry.Writes, logentry.Write{})
-			pending.links = append(pending.links, keyLink{hash: key.hash})
-			key.writeCount = int32(len(pending.links))
-		}
-		pending.entry.Writes[key.writeCount-1] = newWrite(operation, key.table)
 	}
 }
 
@@ -71,7 +59,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		return err
 	}
 	if s.DiscardsRevocable && writeScope.IsRevocable {
-		r.isDiscarded = true
+		r.state = stateDiscarded
 		return nil
 	}
 	if err := s.checkAdmission(writeScope); err != nil {
@@ -81,11 +69,11 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		return err
 	}
 	if s.mayPrecedeOtherAttempt(r) {
-		r.needsRenewal = true
+		r.state = stateNeedsRenewal
 		return nil
 	}
 	if s.needsConfirmation(r, writeScope) {
-		r.isUnconfirmed = true
+		r.state = stateUnconfirmed
 		return nil
 	}
 	s.markIDUsed(r)
@@ -93,18 +81,16 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	pending.entry.WeakRules = writeScope.WeakRules
 	pending.entry.NeedsDecision = writeScope.IsRevocable
 	pending.entry.Proof = writeScope.Proof
-	for i := 0; !r.isStatic && i < len(r.Operations); i++ {
-		if failure := s.evaluate(r, i, pending); failure != nil {
-			failure.Operation = i + 1
-			return s.answerConflict(r, writeScope, failure)
-		}
+	ttlCount, conflict := r.transaction.Evaluate(s.getEnvironment())
+	s.ttlWriteCount += ttlCount
+	if conflict != nil {
+		return s.answerConflict(r, writeScope, conflict)
 	}
 	if len(writeScope.WeakRules) > 0 && s.checksUnwrittenTable(r) {
 		// Without a table grant it commits at the safe index, and is never merged.
 		pending.entry.WeakRules = nil
 		s.writtenTables = nil
 	}
-	s.markReplacedCounters(r)
 	s.flagReportedIDs(r)
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
 	if err := s.checkSuspension(writeScope); err != nil {
@@ -127,55 +113,33 @@ func (s *Sequencer) startTimer(r *prefetchedRequest, writeScope *commit.Scope) {
 // checksUnwrittenTable reports whether r reads a table that a fence for its writes would not cover. With trust_clocks,
 // a deposed leader whose clock has stopped may have an outdated copy of that table.
 func (s *Sequencer) checksUnwrittenTable(r *prefetchedRequest) bool {
-	return slices.ContainsFunc(r.keys, func(key prefetchedKey) bool {
-		return !slices.ContainsFunc(s.writtenTables, func(t *table) bool { return t.ID == key.table })
+	return slices.ContainsFunc(r.keys, func(key evaluate.Key) bool {
+		return !slices.ContainsFunc(s.writtenTables, func(t *table) bool { return t.ID == key.Table })
 	})
 }
 
+// getEnvironment returns the environment of an evaluation at the end of the log.
+func (s *Sequencer) getEnvironment() *evaluate.Environment {
+	s.environment.UnixMillis = s.UnixMillis
+	return &s.environment
+}
+
+// overlayRefresher is the evaluate.Refresher that reads the overlay, and adds the current request's dependencies.
+type overlayRefresher struct{ sequencer *Sequencer }
+
+// RefreshKey implements evaluate.Refresher.
+func (r overlayRefresher) RefreshKey(operation *api.Operation, key *evaluate.Key) {
+	r.sequencer.readKey(key, operation.Key)
+	if operation.ReadsTombstone() {
+		r.sequencer.readTombstone(key, operation.Key)
+	}
+}
+
 // readKey replaces key's prefetched value if the overlay has a newer one.
-func (s *Sequencer) readKey(key *prefetchedKey, name []byte) {
-	if link := s.overlay.find(key.hash, key.table, name, &s.dependencies); link != nil {
-		key.value = newValue(link.write, link.owner.Version)
+func (s *Sequencer) readKey(key *evaluate.Key, name []byte) {
+	if link := s.overlay.find(key.Hash, key.Table, name, &s.dependencies); link != nil {
+		key.Value = evaluate.NewValue(link.write, link.owner.Version)
 	}
-}
-
-func newValue(write *logentry.Write, version api.Position) storedvalue.Value {
-	if write.Delete {
-		return storedvalue.Value{}
-	}
-	return storedvalue.Value{Found: true, Version: version, ExpiresAt: write.ExpiresAt, Data: write.Value}
-}
-
-// evaluate adds the result of one operation to pending, or returns why its condition fails.
-func (s *Sequencer) evaluate(r *prefetchedRequest, offset int, pending *pendingWrite) *logentry.Conflict {
-	operation, key := &r.Operations[offset], &r.keys[r.keys[offset].firstUse]
-	if int(key.firstUse) == offset && operation.ReadsKey() {
-		s.readKey(key, operation.Key)
-		if operation.ReadsTombstone() {
-			s.readTombstone(key, operation.Key)
-		}
-	}
-	if failure := checkCondition(operation, key); failure != nil || operation.Kind == api.OpCheck {
-		return failure
-	}
-	write := newWrite(operation, key.table)
-	if operation.TTLSeconds != 0 {
-		write.ExpiresAt = s.UnixMillis + int64(operation.TTLSeconds)*1000
-		s.ttlWriteCount++
-	}
-	if operation.Kind == api.OpAdd {
-		sum, failure := addToCounter(operation, &key.value)
-		if failure != nil {
-			return failure
-		}
-		write.Value = strconv.AppendInt(nil, sum, 10)
-		write.ExpiresAt = key.value.ExpiresAt
-		pending.entry.Results = append(pending.entry.Results, sum)
-	}
-	// No client knows this transaction's version yet, so a later IFVERSION on this key fails.
-	key.value = newValue(&write, api.Position{Epoch: s.state.Epoch})
-	pending.entry.Writes[key.writeCount-1] = write
-	return nil
 }
 
 func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {

@@ -99,7 +99,7 @@ func AuthorizeRequest(state *metadata.State, userName string, request *api.Reque
 	case api.KindWrite:
 		for i := range request.Operations {
 			operation, right := &request.Operations[i], Write
-			if operation.Kind == api.OpCheck {
+			if !operation.WritesKey() {
 				right = Read
 			}
 			if err := Authorize(state, userName, right, operation.Table); err != nil {

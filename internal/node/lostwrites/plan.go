@@ -60,8 +60,8 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 			}
 			results = results[1:]
 		}
-		use.isWritten = use.isWritten || operation.Kind != api.OpCheck
-		use.isReplaced = use.isReplaced || operation.Kind == api.OpPut || operation.Kind == api.OpDelete
+		use.isWritten = use.isWritten || operation.WritesKey()
+		use.isReplaced = use.isReplaced || operation.ReplacesRow()
 	}
 	for _, use := range uses {
 		if !use.isWritten {

@@ -179,7 +179,7 @@ func (t *table) findTable(write *storedWrite, offset int) *metadata.Table {
 		return nil
 	case !table.ReplacesAfter.Less(write.position):
 		return nil
-	case operation.Kind != api.OpCheck && !slices.Contains(t.loss.Tables, table.ID):
+	case operation.WritesKey() && !slices.Contains(t.loss.Tables, table.ID):
 		return nil
 	}
 	return table

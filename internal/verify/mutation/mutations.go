@@ -153,8 +153,8 @@ var mutations = []mutation{
 	{"frame_time_is_not_carried", "engine/clustertime.go", "time.UnixMicro(clusterTime.PassedMicros)",
 		"time.UnixMicro(clusterTime.UpperMicros)"},
 	{"frame_time_is_inherited", "engine/leader.go", "time.UnixMilli(e.log.MaxUnixMillis)", "time.UnixMilli(0)"},
-	{"expiry_ignores_version", "engine/txn/expiry.go", "key.value.ExpiresAt == 0 ||", "key.value.Version != r.Operations[0].Version ||"},
-	disableCondition("expiry_spares_renewed_row", "engine/txn/expiry.go", "key.value.ExpiresAt > unixMillis"),
+	{"expiry_ignores_version", "engine/txn/evaluate/expiry.go", "current.ExpiresAt == 0 ||", "current.Version != t.operations[0].Version ||"},
+	disableCondition("expiry_spares_renewed_row", "engine/txn/evaluate/expiry.go", "current.ExpiresAt > passedMillis"),
 
 	// Fences and merge.
 	{"orphan_log", "engine/replication/reconcile.go", "l.truncate(end, listKeptEpochs(state))", "l.truncate(end, nil)"},
@@ -303,10 +303,10 @@ var mutations = []mutation{
 	{"hint_key_is_unchanged", "engine/txn/hints.go", "= isUnchanged &&", "= (isUnchanged || true) &&"},
 	disableCondition("hint_is_of_this_epoch", "engine/txn/hints.go", "applied.Epoch != s.epoch"),
 	disableCondition("hint_follows_merge", "engine/txn/hints.go", "applied.Index < s.filter.minIndex"),
-	forceCondition("hint_table_is_not_fenced", "engine/txn/hints.go", "!slices.Contains(s.fencedTables, key.table)"),
+	forceCondition("hint_table_is_not_fenced", "engine/txn/hints.go", "!slices.Contains(s.fencedTables, key.Table)"),
 	forceCondition("hint_has_value", "engine/txn/hints.go", "options.VersionOnly || !hint.VersionOnly"),
 	forceCondition("hint_names_key", "engine/txn/hints.go", "bytes.Equal(recent.key, r.Operations[i].Key)"),
-	forceCondition("hint_names_table", "engine/txn/hints.go", "recent.table == key.table"),
+	forceCondition("hint_names_table", "engine/txn/hints.go", "recent.table == key.Table"),
 	disableCondition("hint_answers_this_leader", "engine/txn/hint_queries.go", "hints.Epoch != s.epoch"),
 
 	// Relays.

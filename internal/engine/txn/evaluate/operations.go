@@ -1,7 +1,8 @@
-package txn
+package evaluate
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -13,20 +14,37 @@ func newConflict(reason api.ConflictReason, format string, arguments ...any) *lo
 	return &logentry.Conflict{Conflict: api.Conflict{Reason: reason}, Cause: fmt.Sprintf(format, arguments...)}
 }
 
-// describeConflict returns the reply to r, of whose operations conflict names one.
-func describeConflict(r *prefetchedRequest, conflict *logentry.Conflict) *api.Response {
-	// Only a collision of fingerprints could make a recorded conflict name an operation that r lacks.
-	key := r.Operations[min(conflict.Operation, len(r.Operations))-1].Key
-	text := fmt.Sprintf("on key %.128q: %s", key, conflict.Cause)
-	return &api.Response{Error: api.NewConflictError(conflict.Conflict, text)}
+// newWrite returns the write of operation as far as its operands determine it.
+func newWrite(operation *api.Operation, table api.TableID) logentry.Write {
+	return logentry.Write{Table: table, Key: operation.Key, Value: operation.Value, Delete: operation.Kind == api.OpDelete}
 }
 
-func checkCondition(operation *api.Operation, key *prefetchedKey) *logentry.Conflict {
-	current := &key.value
+// completeWrite adds to the result of newWrite what depends on the time or on the current row, or returns why operation
+// fails. It also appends the operation's result for the client, if it has one.
+func (t *Transaction) completeWrite(
+	environment *Environment, operation *api.Operation, current *storedvalue.Value, write *logentry.Write,
+) *logentry.Conflict {
+	if operation.TTLSeconds != 0 {
+		write.ExpiresAt = environment.UnixMillis + int64(operation.TTLSeconds)*1000
+	}
+	if operation.Kind == api.OpAdd {
+		sum, conflict := addToCounter(operation, current)
+		if conflict != nil {
+			return conflict
+		}
+		write.Value = strconv.AppendInt(nil, sum, 10)
+		write.ExpiresAt = current.ExpiresAt
+		t.entry.Results = append(t.entry.Results, sum)
+	}
+	return nil
+}
+
+// checkCondition returns why current, whose key has tombstone, fails the condition of operation, or nil.
+func checkCondition(operation *api.Operation, current *storedvalue.Value, tombstone api.Position) *logentry.Conflict {
 	switch {
-	case operation.Condition == api.IfTombstone && (current.Found || key.tombstone != operation.Version):
+	case operation.Condition == api.IfTombstone && (current.Found || tombstone != operation.Version):
 		return newConflict(api.ConflictVersion, "expected no value and no delete after %v", operation.Version)
-	case operation.Condition == api.IfLastReplaced && (!current.Found || key.tombstone != operation.Version):
+	case operation.Condition == api.IfLastReplaced && (!current.Found || tombstone != operation.Version):
 		return newConflict(api.ConflictVersion, "expected a value and no put or delete after %v", operation.Version)
 	case operation.Condition == api.IfAbsent && current.Found:
 		return newConflict(api.ConflictExists, "expected no value, but the current version is %v", current.Version)

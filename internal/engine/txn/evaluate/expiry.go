@@ -1,0 +1,20 @@
+package evaluate
+
+import "github.com/tervola/quorate/internal/api"
+
+// PlanExpiry makes t, which has one conditional delete, the expiry of that row. An expiry reads the whole row, because
+// its entry gives the deleted value to the feed.
+func (t *Transaction) PlanExpiry() { t.keys[0].readPart = api.RowValue }
+
+// EvaluateExpiry completes the entry and returns true if the row's TTL has ended by passedMillis. It ignores the
+// condition of the delete, since the row's version does not matter: an ADD keeps the TTL, and a PUT replaces it.
+func (t *Transaction) EvaluateExpiry(environment *Environment, passedMillis int64) (isExpired bool) {
+	current := t.readRow(environment, 0)
+	if current.ExpiresAt == 0 || current.ExpiresAt > passedMillis {
+		return false
+	}
+	write := t.getWrite(0)
+	write.Value = current.Data
+	write.ExpiresAt = current.ExpiresAt
+	return true
+}

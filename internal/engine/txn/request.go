@@ -1,0 +1,223 @@
+package txn
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/storeread"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// requestState says how far a request has come. Only the state machine changes it, once the batch is open.
+//
+//	stateAwaitingHints        stateUnconfirmed
+//	      ↑ ↓                   ↑         ↓
+//	 stateReading ───────> stateReady ────┴──> stateSequenced, stateNeedsRenewal or stateDiscarded
+//
+// Batch.Abandon moves a request from any state to stateDiscarded. The constants are in this order, so that one
+// comparison tells whether a read remains, or whether the state is final.
+type requestState uint8
+
+const (
+	// stateReading means that a worker reads for the request, or is about to.
+	stateReading requestState = iota
+	// stateAwaitingHints means that a replica reads for the request. It counts in Batch.hintWaitCount.
+	stateAwaitingHints
+	// stateReady means that no read remains. The request waits at most for the earlier ones of its session.
+	stateReady
+	// stateUnconfirmed means that a write waits in Queue.unconfirmed for a round. It has changed nothing so far.
+	stateUnconfirmed
+	// stateSequenced means that the request has its response, or that the commit tracker will send it.
+	stateSequenced
+	// stateNeedsRenewal means that a write was deferred, and that its gateway decides whether to send it again.
+	stateNeedsRenewal
+	// stateDiscarded means that the request has had no effect, and gets no response from the sequencer.
+	stateDiscarded
+)
+
+func (s requestState) isReading() bool { return s < stateReady }
+
+func (s requestState) isFinal() bool { return s >= stateSequenced }
+
+// prefetchedRequest is a request with the results of its reads.
+type prefetchedRequest struct {
+	*api.Request
+	batch *Batch
+	// While a worker reads for the request, the state machine uses only the fields up to nextInSession.
+	state requestState
+	// isFirstInSession says that the request waits in a Queue for its own reads alone.
+	isFirstInSession bool
+	nextInSession    *prefetchedRequest
+
+	// keys has one element per operation, or one for a read.
+	keys []evaluate.Key
+	// key is Request.DeriveKey, and keyHash its hash.
+	key     api.RequestID
+	keyHash uint64
+	// pending has the entry of a write, which the evaluation of transaction completes.
+	pending     *pendingWrite
+	transaction evaluate.Transaction
+	checks      catalogChecks
+	// requiredByteLimit is positive for a read that is to be deferred, because its reply exceeds ReplyByteLimit.
+	requiredByteLimit int
+	// needsRecord says that record and lostRows have yet to be read.
+	needsRecord bool
+	record      storage.RequestRecord
+	lostRows    []lostRow
+	// query is set for a request that reads more than keys and its record.
+	*query
+}
+
+// query holds the reads of a RANGE, or of a request that names a position, a snapshot, a tombstone or lost IDs.
+type query struct {
+	// rangeLimit allows for the rows that unapplied deletes may remove.
+	rangeLimit int
+	rows       []api.Row
+	next       []byte
+	// mergedIndex and isAborted describe Request.Position.
+	mergedIndex uint64
+	isAborted   bool
+	// awaitedTables holds the tables that the entry there wrote, if needsAwaitedTables is set.
+	awaitedTables      []api.TableID
+	needsAwaitedTables bool
+	// refusal is set if the prefetch exceeded a limit of the user.
+	refusal *api.Error
+	// snapshotResult answers a read with api.AtSnapshot.
+	snapshotResult *storeread.SnapshotResult
+	// unrecordedIDs is nil except for a report of lost writes. It holds the listed IDs without an outcome in the store.
+	unrecordedIDs map[api.RequestID]bool
+}
+
+func (r *prefetchedRequest) planReads(c *catalog) {
+	if r.ID != (api.RequestID{}) {
+		r.key = r.DeriveKey()
+		r.needsRecord = true
+		r.keyHash = c.seed.hashKey(0, r.key[:])
+	}
+	if r.Kind == api.KindWrite {
+		r.planOperations(c)
+	}
+	r.planLostRows(c)
+	if r.Kind == api.KindWrite {
+		return
+	}
+	key := &r.keys[0]
+	key.Table = c.findID(r.Table)
+	if r.Consistency == api.AtSnapshot {
+		r.query = new(query)
+		return
+	}
+	if r.Kind == api.KindGet {
+		key.Hash = c.seed.hashKey(key.Table, r.Key)
+		key.NeedsValue = key.Table != 0
+	}
+	if r.Kind == api.KindRange || r.namesPosition() {
+		r.query = new(query)
+	}
+}
+
+func (r *prefetchedRequest) namesPosition() bool {
+	return r.Kind == api.KindAwait || r.Consistency == api.After
+}
+
+func (r *prefetchedRequest) planOperations(c *catalog) {
+	for i := range r.Operations {
+		operation, key := &r.Operations[i], &r.keys[i]
+		key.Table = c.findID(operation.Table)
+		key.Hash = c.seed.hashKey(key.Table, operation.Key)
+		if operation.ReadsTombstone() && r.query == nil {
+			r.query = new(query)
+		}
+	}
+	r.planWrites()
+}
+
+// markReadyIfRead ends the reading of a request whose batch is not open yet, if no read remains.
+func (r *prefetchedRequest) markReadyIfRead() {
+	if r.query == nil && !r.needsRecord && r.countUnreadKeys() == 0 {
+		r.state = stateReady
+	}
+}
+
+func (r *prefetchedRequest) countUnreadKeys() (count int) {
+	for i := range r.keys {
+		if r.keys[i].NeedsValue {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *prefetchedRequest) findUnreadKey() *evaluate.Key {
+	for i := range r.keys {
+		if r.keys[i].NeedsValue {
+			return &r.keys[i]
+		}
+	}
+	return nil
+}
+
+// describeRead returns the name of r.keys[offset], and what the request needs of its row.
+func (r *prefetchedRequest) describeRead(offset int) (name []byte, options storedvalue.ReadOptions) {
+	if r.Kind == api.KindGet {
+		return r.Key, forward.NewReadOptions(r.Request)
+	}
+	return r.Operations[offset].Key, r.keys[offset].GetReadOptions()
+}
+
+// setValue completes the read of key, which belongs to r.
+func (r *prefetchedRequest) setValue(key *evaluate.Key, value storedvalue.Value) {
+	key.NeedsValue = false
+	if r.Kind == api.KindGet {
+		stored := api.Response{Value: value.Data}
+		r.requiredByteLimit = max(forward.FindValueByteLimit(&value), forward.FindRequiredByteLimit(r.Request, &stored))
+	}
+	if r.requiredByteLimit == 0 {
+		key.Value = value
+	}
+}
+
+// readPoints reads the record and the keys that r still needs. source has only Spilled or MemoryOnly set. With the
+// latter, whatever memory does not serve remains unread.
+func readPoints(store storage.Store, r *prefetchedRequest, source storedvalue.ReadOptions) error {
+	if r.needsRecord {
+		record, err := store.GetRequest(storage.RequestQuery{
+			Key: r.key, LegacyKey: r.ID, Fingerprint: r.Fingerprint, MemoryOnly: source.MemoryOnly,
+		})
+		if err == nil {
+			err = readLostRows(store, r, source)
+		}
+		if err == nil {
+			r.record = record
+			r.needsRecord = false
+		} else if !errors.Is(err, storage.ErrNotInMemory) {
+			return err
+		}
+	}
+	for i := range r.keys {
+		key := &r.keys[i]
+		if !key.NeedsValue {
+			continue
+		}
+		name, options := r.describeRead(i)
+		options.Spilled = source.Spilled
+		options.MemoryOnly = source.MemoryOnly
+		isLimited := source.MemoryOnly && r.Kind == api.KindGet
+		if isLimited {
+			options.MaxValueBytes = min(cmp.Or(options.MaxValueBytes, maxPreparedValueBytes), maxPreparedValueBytes)
+		}
+		value, err := store.Get(key.Table, name, options)
+		switch {
+		case errors.Is(err, storage.ErrNotInMemory) || (isLimited && value.OmittedBytes > 0):
+		case err != nil:
+			return err
+		default:
+			r.setValue(key, value)
+		}
+	}
+	return nil
+}
