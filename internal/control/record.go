@@ -133,8 +133,9 @@ func loadDisk(disk Disk, release api.Release) (*diskContents, error) {
 		if contents.replicated, err = decodeSnapshot(contents.raft.snapshot); err != nil {
 			return nil, err
 		}
-		if err := release.CheckClusterVersion(contents.replicated.State.GetClusterVersion()); err != nil {
-			return nil, err
+		// A state of an earlier version stays readable, for `quorate recover`. See CheckStoredVersion.
+		if version := contents.replicated.State.GetClusterVersion(); version > release.MaxClusterVersion {
+			return nil, release.CheckClusterVersion(version)
 		}
 		contents.membership = contents.replicated.State.GetMembership()
 	}

@@ -251,16 +251,6 @@ func TestAvailabilityAfterPowerLoss(t *testing.T) {
 	}
 }
 
-// A member of release 0.3.0 distrusts one report, and every member must derive the same leader.
-func TestThreeNodesMayStayDownBeforeTheUpgradeIsFinalized(t *testing.T) {
-	state := newTestState(t, nineNodes)
-	state.ClusterVersion = api.FirstClusterVersion
-	c := startClusterFrom(t, state, nineNodes, 1, Options{})
-	c.killNodes(nineNodes)
-	c.startNodes("b1 b2 b3 c1 c2 c3")
-	c.waitForLease(2)
-}
-
 func TestEmptyMemberEndsTheWaitForIt(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
 	c.killNodes(threeNodes)

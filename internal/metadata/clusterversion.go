@@ -14,15 +14,21 @@ func (s *State) GetClusterVersion() int {
 	return max(s.ClusterVersion, api.FirstClusterVersion)
 }
 
+// RaiseClusterVersion finalizes every upgrade up to clusterVersion. Outside the control log, only the sole member of a
+// cluster may call it, because no other member would make the same change.
+func (s *State) RaiseClusterVersion(clusterVersion int) {
+	if s.GetClusterVersion() < api.ClusterVersion4 && clusterVersion >= api.ClusterVersion4 {
+		s.UpgradeEpoch = s.Epoch
+	}
+	s.ClusterVersion = clusterVersion
+}
+
 // finalizeUpgrade does not depend on the release that applies it. A member that does not support the result stops.
 func (s *State) finalizeUpgrade(clusterVersion int) error {
 	current := s.GetClusterVersion()
 	if clusterVersion != current && clusterVersion != current+1 {
 		return fmt.Errorf("cannot change the cluster version from %d to %d: it rises by one", current, clusterVersion)
 	}
-	if current < api.ClusterVersion4 && clusterVersion == api.ClusterVersion4 {
-		s.UpgradeEpoch = s.Epoch
-	}
-	s.ClusterVersion = clusterVersion
+	s.RaiseClusterVersion(clusterVersion)
 	return nil
 }

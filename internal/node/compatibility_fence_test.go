@@ -2,9 +2,11 @@ package node_test
 
 import (
 	"archive/zip"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -78,35 +80,49 @@ func (a *fencedArchive) checkContents(n *testNode, hasOrphan bool) {
 	require.Len(t, n.requireSuccess("RANGE", "bookings", "", "").GetField("rows").Elements, 1)
 }
 
-func TestArchivedFencedClusterOpens(t *testing.T) {
+// The members of a cluster at version 3 may have applied different parts of the control log, by rules that this
+// release lacks.
+func TestArchivedFencedClusterIsRefusedAndRecovered(t *testing.T) {
 	t.Parallel()
 	a := extractFencedArchive(t)
 	archived, err := config.Load(filepath.Join(a.directory, "cluster.toml"))
 	require.NoError(t, err)
-	var names []string
-	for _, configured := range archived.Nodes {
-		names = append(names, configured.Name)
+	var names, directories []string
+	for i, configured := range archived.Nodes {
+		names, directories = append(names, configured.Name), append(directories, a.getNodePath(i))
 	}
-	nodes, dialAddresses := configureNodes(t, names...), map[string]string{}
-	for i, n := range nodes {
-		dialAddresses[n.member.Name] = n.member.PeerAddress
-		n.options.DataDirectory = a.getNodePath(i)
-		n.options.DialAddresses = dialAddresses
+	for i, n := range configureNodes(t, names...) {
+		n.options.DataDirectory = directories[i]
+		expectedFiles := hashFiles(t, directories[i])
+		startNodes(n)
+		err := n.waitForExit()
+		require.ErrorIs(t, err, api.ErrUnsupportedVersion)
+		require.ErrorContains(t, err, "`quorate recover`")
+		require.Equal(t, expectedFiles, hashFiles(t, directories[i]))
 	}
-	startNodes(nodes[1:]...)
-	n := nodes[4].logInAs("application")
-	n.waitForMetric("quorate_ready", 1)
-	require.Regexp(t, "fenced", n.runCommand("ADD", "events", "counter", "1", "ID", orphanedID).GetText())
 
-	startNodes(nodes[0])
-	require.Eventually(t, func() bool { return n.getMetric("quorate_fences") == 0 }, testTimeout, pollInterval)
-	a.checkContents(n, true)
-	require.Zero(t, n.getMetric("quorate_losses"))
-	require.Equal(t, "ALL (EU)", n.requireSuccess("PUT", "events", "k", "v", "SCOPE",
-		"ALL (EU)").GetField("rule").GetText())
-	verification, err := n.connectClient().VerifyReplicas(t.Context(), nil)
+	n := configureNodes(t, "x1")[0]
+	recovery, err := backup.OpenRecovery(directories)
 	require.NoError(t, err)
-	require.Equal(t, api.VerifyIdentical, verification.Result)
+	require.NoError(t, errors.Join(recovery.CreateCluster(t.Context(), n.getTarget()), recovery.Close()))
+	startNodes(n)
+	a.checkContents(n, true)
+}
+
+// hashFiles returns the SHA-256 hash of each file below directory that is not empty, by its relative path.
+func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
+	hashes, files := map[string][sha256.Size]byte{}, os.DirFS(directory)
+	require.NoError(t, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		data, err := fs.ReadFile(files, path)
+		if len(data) > 0 {
+			hashes[path] = sha256.Sum256(data)
+		}
+		return err
+	}))
+	return hashes
 }
 
 func TestArchivedOrphanLogIsRecovered(t *testing.T) {

@@ -82,6 +82,12 @@ func (i *instance) run(ctx context.Context) error {
 	if err != nil {
 		return markControlDamage(err)
 	}
+	if info != nil {
+		// The refusal precedes every write to the directory, so that the earlier release can still open it.
+		if err := control.CheckStoredVersion(api.GetRelease(), info.State); err != nil {
+			return err
+		}
+	}
 	membership, err := i.findCluster(ctx, disk, info)
 	if membership == nil {
 		return err

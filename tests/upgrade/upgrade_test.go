@@ -206,7 +206,8 @@ func (f *fixture) requireNodeRefusesToStart(name string) {
 	}
 	before := readControlFiles()
 	for directory, expected := range map[string]string{
-		dataDirectory: "has format version 5", f.t.TempDir(): "finalized at cluster version 5",
+		dataDirectory: fmt.Sprint("has format version ", api.TestClusterVersion),
+		f.t.TempDir(): fmt.Sprint("finalized at cluster version ", api.TestClusterVersion),
 	} {
 		ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
 		output, err := exec.CommandContext(ctx, f.binaries[currentVersion],

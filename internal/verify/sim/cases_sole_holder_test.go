@@ -78,13 +78,6 @@ func TestLossRecordOfATornSoleHolderOmitsAMergedWrite(t *testing.T) {
 	require.Equal(t, map[string][]uint64{"bookings": {index}, "sailings": {fork}, "events": {fork}}, afterIndexes)
 }
 
-func TestKnownBugF273LossRecordNamesAMergedWriteBeforeFinalize(t *testing.T) {
-	s := newScenarioBeforeFinalize(t, twoDataNodes)
-	s.expectedChecker = CheckerLossRecord
-	index, afterIndexes := s.mergeAfterTornSoleHolder()
-	require.Contains(t, afterIndexes["bookings"], index-1)
-}
-
 func TestSeedInWhichATornSoleHolderPrecedesAMerge(t *testing.T) {
 	t.Parallel()
 	require.Nil(t, RunSeed(90016220, nil).Failure)

@@ -199,8 +199,3 @@ func checkSilentLossOfLastRecords(s *scenario, damage func(*node, int)) {
 func TestKnownBugF262ErasedLastRecordsOfAMajorityLeaveNoRecord(t *testing.T) {
 	checkSilentLossOfLastRecords(newScenario(t, threeNodesAndWitness), (*node).dropLastFrames)
 }
-
-// An expected failure.
-func TestKnownBugF253DamagedLastRecordsOfAMajorityLeaveNoRecordBeforeFinalize(t *testing.T) {
-	checkSilentLossOfLastRecords(newScenarioBeforeFinalize(t, threeNodesAndWitness), (*node).tearLastFrames)
-}

@@ -189,12 +189,7 @@ func (s *scenario) rollBackDecisions(gateways string, startWrites func() []*call
 	for _, write := range writes {
 		s.requireSuccess(write)
 	}
-	if !s.restoreImages(holders, images) {
-		require.Less(s.t, s.state.GetClusterVersion(), api.ClusterVersion4, "three rollbacks are tolerated")
-		for offset, holder := range holders {
-			holder.rollBackDisk(images[offset])
-		}
-	}
+	require.True(s.t, s.restoreImages(holders, images), "three rollbacks are tolerated")
 	s.stallControlDisks(false)
 	s.network.removeAllFaults()
 }

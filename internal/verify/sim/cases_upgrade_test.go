@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
@@ -38,7 +39,7 @@ func TestEarlierReleaseReturnsUntilFinalization(t *testing.T) {
 	reverted.stopCleanly()
 	before := reverted.disk.control.Clone()
 	_, err := control.ReadDisk(before)
-	require.ErrorContains(t, err, "has format version 5")
+	require.ErrorContains(t, err, fmt.Sprint("has format version ", api.TestClusterVersion))
 	require.NotErrorIs(t, err, control.ErrCorrupt, "a repair would set the files aside")
 	reverted.hasNextRelease = false
 	reverted.start()

@@ -55,19 +55,6 @@ func (p *process) hasSetAside(member *metadata.Member, position api.Position) bo
 	})
 }
 
-// isOfferedUndecided reports whether the write at position needs a decision that node's orphan log lacks. Before cluster
-// version 4, a merge drops such a write, and the loss record starts with it if one node meets its rule alone.
-func (p *process) isOfferedUndecided(node api.NodeID, position api.Position, fence *metadata.Fence) bool {
-	write := p.simulation.oracle.writes[position]
-	hasSoleHolder := func(grant metadata.Grant) bool {
-		return grant.FindSoleHolders() != 0 && slices.Contains(write.entry.WeakRules, grant.Rule.Fingerprint())
-	}
-	isDecision := func(frame logentry.Frame) bool { return slices.Contains(frame.Decided, position.Index) }
-	return write != nil && write.entry.NeedsDecision && !write.wasMerged &&
-		slices.ContainsFunc(fence.Grants, hasSoleHolder) &&
-		!slices.ContainsFunc(p.offers.orphans[node][position.Epoch], isDecision)
-}
-
 // checkLiftAgainstOffers checks that a leader gives up no entry that a node had offered when it decided to, or that a
 // running node may still offer. Entries beyond an index that every reporter lacks cannot be merged, and an expired fence
 // need not await a node that has stopped reporting.
@@ -99,10 +86,6 @@ func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 				if end.Epoch == lift.FenceEpoch && !p.offers.hasGapAt(member.ID, firstLost) {
 					offeredIndex = end.Index
 				}
-			}
-			if view.State.GetClusterVersion() < api.ClusterVersion4 && p.isOfferedUndecided(member.ID, firstLost, fence) {
-				p.simulation.countEvent("offer_excused_by_missing_decision")
-				offeredIndex = 0
 			}
 			if p.hasSetAside(&member, firstLost) {
 				offeredIndex = firstLost.Index

@@ -97,6 +97,7 @@ func Start(t testing.TB, config Config) *Node {
 // SetState installs state's catalog, and returns once the server uses it.
 func (n *Node) SetState(state metadata.State) {
 	state.Members = []metadata.Member{{ID: 0, Name: "a1"}, {ID: 1, Name: "a2"}}
+	state.ClusterVersion = cmp.Or(state.ClusterVersion, api.GetRelease().MaxClusterVersion)
 	installed := make(chan struct{})
 	n.Loop.Post(func() {
 		n.Server.SetView(metadata.View{State: &state})

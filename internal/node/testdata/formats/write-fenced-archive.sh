@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: write-fenced-archive.sh QUORATE OUTPUT.zip
-# Writes the archive of TestArchivedFencedClusterOpens with a released quorate executable. It needs jq and zip.
+# Writes the archive of TestArchivedFencedClusterIsRefusedAndRecovered with a released quorate executable. It needs jq and zip.
 # The group names differ only in letter case, which only release 0.1.0 accepts.
 set -euo pipefail
 quorate=$(realpath "$1") output=$(realpath "$2") work=$(mktemp -d)
