@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 )
 
@@ -35,7 +36,7 @@ func (r *Run) observeExternalFaults(ctx context.Context, duration time.Duration)
 	for start := r.getElapsed(); start < duration && ctx.Err() == nil; start = r.getElapsed() {
 		epoch := r.observer.getLatestPosition().Epoch
 		sleep.For(ctx, min(externalEpisodeDuration, duration-start))
-		electionCount := int(r.observer.getLatestPosition().Epoch - epoch)
+		electionCount := api.CountElections(epoch, r.observer.getLatestPosition().Epoch)
 		r.addEpisode(Episode{Scenario: "external", Start: start, Extent: Unbounded, ElectionCount: electionCount})
 	}
 	return ctx.Err()
@@ -57,8 +58,9 @@ func (r *Run) runScenario(ctx context.Context, selected scenario, seed uint64) e
 	}
 	affected := slices.Compact(slices.Sorted(slices.Values(s.affectedNodes)))
 	r.addEpisode(Episode{
-		Scenario: selected.name, Start: start, ElectionCount: int(after.Epoch - before.Epoch), CauseCount: s.causeCount,
-		Extent: classifyExtent(len(affected), r.getNodeSet(affected).Count(), len(r.members), len(r.environment.Nodes)),
+		Scenario: selected.name, Start: start, CauseCount: s.causeCount,
+		ElectionCount: api.CountElections(before.Epoch, after.Epoch),
+		Extent:        classifyExtent(len(affected), r.getNodeSet(affected).Count(), len(r.members), len(r.environment.Nodes)),
 	})
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/devtools/bench"
 )
 
@@ -22,7 +23,7 @@ type Summary struct {
 	// FirstStepShare is the fraction of all receipts that were not degraded.
 	FirstStepShare           float64 `json:"first_step_share"`
 	PeakTransitionsPerMinute int     `json:"peak_transitions_per_minute"`
-	ElectionCount            uint64  `json:"election_count"`
+	ElectionCount            int     `json:"election_count"`
 	// DegradeDelay runs from the first fault to the degrade; it is nil if the scope was already degraded.
 	DegradeDelay *float64 `json:"degrade_delay_s"`
 	// CatchUpTime runs from the end of the faults until every replica has caught up, and RestoreDelay from
@@ -68,7 +69,7 @@ func (r *Record) computeSummary() {
 // computeReactionTimes sets the fields of Summary that follow from Samples and Transitions alone.
 func (r *Record) computeReactionTimes() {
 	summary, faultEnd := &r.Summary, r.Schedule.getFaultEnd().Seconds()
-	summary.ElectionCount = r.Samples[len(r.Samples)-1].Epoch - r.Samples[0].Epoch
+	summary.ElectionCount = api.CountElections(r.Samples[0].Epoch, r.Samples[len(r.Samples)-1].Epoch)
 	first := 0
 	for last, transition := range r.Transitions {
 		for transition.Time-r.Transitions[first].Time > time.Minute.Seconds() {
