@@ -36,19 +36,17 @@ type Location struct {
 	Path string
 }
 
-// probeDisk syncs a write to an unlinked file beside l. A full disk has answered too.
+// probeDisk syncs a write to an unlinked file beside l. Only success proves that the disk works: a full file system
+// returns ENOSPC from its counters in memory, also while its disk answers nothing.
 func (l Location) probeDisk() error {
 	path := fmt.Sprintf("%s/probe-%x", l.FS.PathDir(l.Path), rand.Uint64())
 	file, err := l.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		removeErr := l.FS.Remove(path)
-		_, writeErr := file.Write(make([]byte, SectorBytes))
-		err = errors.Join(removeErr, writeErr, file.Sync(), file.Close())
+	if err != nil {
+		return err
 	}
-	if IsOutOfSpace(err) {
-		return nil
-	}
-	return err
+	removeErr := l.FS.Remove(path)
+	_, writeErr := file.Write(make([]byte, SectorBytes))
+	return errors.Join(removeErr, writeErr, file.Sync(), file.Close())
 }
 
 func (l Location) repeatRead(read func() (int, error)) (int, error) {

@@ -27,17 +27,34 @@ func (r *faultyReader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func TestOutageOfTheWholeDiskIsNoDamage(t *testing.T) {
 	t.Parallel()
-	failSyncs := errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSync {
-			return syscall.EIO
-		}
-		return nil
-	})
-	location := Location{errorfs.Wrap(vfs.NewMem(), failSyncs), "/file"}
-	_, unreadableOffsets, err := location.ReadSectors(&faultyReader{failureCount: 100}, make([]byte, SectorBytes), 0)
-	require.ErrorIs(t, err, syscall.ENODATA)
-	require.NotErrorIs(t, err, ErrUnreadable)
-	require.Empty(t, unreadableOffsets)
+	// A full file system refuses a creation or a write from its counters in memory, without a request to the disk.
+	probeFaults := map[string]struct {
+		kind errorfs.OpKind
+		err  error
+	}{
+		"sync fails":            {errorfs.OpFileSync, syscall.EIO},
+		"no space for the file": {errorfs.OpCreate, syscall.ENOSPC},
+		"quota refuses a write": {errorfs.OpFileWrite, syscall.EDQUOT},
+		"no space at the sync":  {errorfs.OpFileSync, syscall.ENOSPC},
+	}
+	for name, fault := range probeFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == fault.kind {
+					return fault.err
+				}
+				return nil
+			})
+			location := Location{errorfs.Wrap(vfs.NewMem(), injector), "/file"}
+			_, unreadableOffsets, err := location.ReadSectors(&faultyReader{failureCount: 100}, make([]byte, SectorBytes), 0)
+			require.ErrorIs(t, err, syscall.ENODATA)
+			require.ErrorContains(t, err, fault.err.Error())
+			require.NotErrorIs(t, err, ErrUnreadable)
+			require.False(t, IsOutOfSpace(err), "a caller must not retry the read as a write to a full disk")
+			require.Empty(t, unreadableOffsets)
+		})
+	}
 }
 
 func TestOnlyASectorThatStaysUnreadableIsReplaced(t *testing.T) {
