@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 	"github.com/tervola/quorate/internal/flow/probe"
 )
@@ -54,6 +55,8 @@ type pool struct {
 	// idle holds connections of exclusiveClass.
 	idle  chan *connection
 	dials singleflight.Group
+	// names resolves every address from the first dial on, so that a later failover needs no DNS.
+	names dial.Prefetcher
 	// detector belongs to watchNodes.
 	detector probe.Detector
 
@@ -184,6 +187,7 @@ func (p *pool) reconnectClass(class string, generation uint64) (*connection, err
 
 func (p *pool) dialNode(ctx context.Context, generation uint64) (*connection, error) {
 	address := p.options.Addresses[generation%uint64(len(p.options.Addresses))]
+	p.names.SetAddresses(p.ctx, p.options.Addresses)
 	dialed, err := p.dialConnection(ctx, address, generation)
 	if err != nil {
 		return nil, fmt.Errorf("cannot connect to %s: %w", address, err)

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -82,6 +83,9 @@ type Transport struct {
 	// change. The latter lets a node with an outdated member list answer a new member.
 	peers   map[api.NodeID]Peer
 	inbound map[inboundKey]*inboundStream
+	// names resolves the members' addresses, because a failover opens links that have never been used. That
+	// includes this node's own, which a status request probes.
+	names dial.Prefetcher
 }
 
 // New starts a Transport. It serves only calls until SetPeers.
@@ -118,12 +122,15 @@ func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 	isOtherCluster := t.clusterID != clusterID // An empty node can leave a cluster that it has not joined.
 	t.clusterID = clusterID
 	t.peers = map[api.NodeID]Peer{}
+	var addresses []string
 	for _, peer := range peers {
 		t.peers[peer.ID] = peer
+		addresses = append(addresses, t.getDialAddress(peer))
 		if peer.Name == t.config.Name {
 			t.self = peer
 		}
 	}
+	t.names.SetAddresses(t.ctx, addresses)
 	for _, stream := range t.inbound {
 		if isOtherCluster || t.admitPeer(stream.peer) != nil {
 			stream.cancel()
@@ -138,6 +145,10 @@ func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 			}
 		}
 	}
+}
+
+func (t *Transport) getDialAddress(peer Peer) string {
+	return cmp.Or(t.config.DialAddresses[peer.Name], peer.Address)
 }
 
 // admitPeer records peer unless its ID belongs to another node. The caller holds t.mutex.
@@ -176,7 +187,7 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 		peer: peer, queue: newSendQueue(channel), counters: t.GetCounters(channel), unacknowledged: new(retransmissionBuffer),
 		logger: t.config.Logger.With("peer", peer.Name, "channel", GetChannelName(channel)),
 		dialer: dialer{
-			address: cmp.Or(t.config.DialAddresses[peer.Name], peer.Address), tls: t.config.TLS, onRelease: t.config.OnRelease,
+			address: t.getDialAddress(peer), tls: t.config.TLS, onRelease: t.config.OnRelease,
 			hello: hello{ClusterID: t.clusterID, Settings: t.config.Settings, From: t.self, To: peer.Name, Channel: channel},
 		},
 	}

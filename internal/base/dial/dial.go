@@ -1,4 +1,5 @@
 // Package dial opens an outbound TCP connection, with optional TLS and a handshake of the caller's protocol.
+// It keeps the last answer of DNS for each host name, so that an outage of the resolver stops no reconnection.
 package dial
 
 import (
@@ -10,6 +11,7 @@ import (
 
 // Options configures Open. The zero value selects plain TCP.
 type Options struct {
+	// Dialer gets only IP addresses, so its timeouts do not bound a lookup.
 	Dialer net.Dialer
 	// WrapSocket, if set, returns the layer between the socket and TLS.
 	WrapSocket func(*net.TCPConn) net.Conn
@@ -21,7 +23,7 @@ type Options struct {
 // The end of ctx interrupts runHandshake, and has no effect once Open has returned. After an error the socket is
 // closed, without a TLS alert, which could block.
 func Open(ctx context.Context, address string, options Options, runHandshake func(net.Conn) error) (net.Conn, error) {
-	socket, err := options.Dialer.DialContext(ctx, "tcp", address)
+	socket, err := connectSocket(ctx, &options.Dialer, address)
 	if err != nil {
 		return nil, err
 	}

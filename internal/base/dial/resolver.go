@@ -1,0 +1,102 @@
+package dial
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// A process needs one answer of DNS for each host name, at any time (journal/bugs/f307-failover-needs-dns.md):
+//
+//   - Every dial asks again, so a changed record is followed.
+//   - The last answer is kept for the life of the process, and is used while the resolver fails or is slow. That includes
+//     "no such host", which name servers also answer during their own outages. An outdated address is harmless, because
+//     every caller's handshake identifies the other side.
+//   - A lookup outlives the dial that began it. The system's resolver waits 5 s for a lost reply or a dead name server,
+//     which exceeds every dial timeout, so a cancelled lookup would never succeed.
+
+// freshAnswerTimeout is how long after the start of a lookup a dial prefers its answer to the last one.
+const freshAnswerTimeout = 50 * time.Millisecond
+
+// hostRecords maps each host name to its *hostRecord.
+var hostRecords sync.Map
+
+// hostRecord holds what the process knows about one host name.
+type hostRecord struct {
+	host string
+
+	mutex sync.Mutex
+	// lastIPs is empty until a lookup has succeeded.
+	lastIPs []string
+	// running is nil unless a lookup is in progress.
+	running *lookup
+}
+
+type lookup struct {
+	startedAt time.Time
+	// ended is closed after err or the record's lastIPs has been set.
+	ended chan struct{}
+	err   error
+}
+
+// findHostRecord returns nil unless address is HOST:PORT with a name as its host.
+func findHostRecord(address string) *hostRecord {
+	host, _, err := net.SplitHostPort(address)
+	if _, ipErr := netip.ParseAddr(host); err != nil || host == "" || ipErr == nil {
+		return nil
+	}
+	record, _ := hostRecords.LoadOrStore(host, &hostRecord{host: host})
+	return record.(*hostRecord)
+}
+
+func (r *hostRecord) getLastIPs() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.lastIPs
+}
+
+// joinLookup returns the lookup in progress, or starts one.
+func (r *hostRecord) joinLookup() *lookup {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.running == nil {
+		r.running = &lookup{startedAt: time.Now(), ended: make(chan struct{})}
+		go r.runLookup(r.running)
+	}
+	return r.running
+}
+
+func (r *hostRecord) runLookup(l *lookup) {
+	ips, err := net.DefaultResolver.LookupHost(context.Background(), r.host)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.lastIPs = ips
+	}
+	l.err, r.running = err, nil
+	close(l.ended)
+}
+
+// resolveIPs returns the answer of a lookup, or the last answer if that lookup fails or exceeds freshAnswerTimeout. In the
+// latter case lookupEnded is not nil, and signals that getLastIPs may have changed.
+func (r *hostRecord) resolveIPs(ctx context.Context) (ips []string, lookupEnded <-chan struct{}, err error) {
+	l, lastIPs := r.joinLookup(), r.getLastIPs()
+	var timeout <-chan time.Time
+	if len(lastIPs) > 0 {
+		timeout = time.After(freshAnswerTimeout - time.Since(l.startedAt))
+	}
+	select {
+	case <-l.ended:
+		if ips = r.getLastIPs(); len(ips) == 0 {
+			return nil, nil, l.err
+		}
+		return ips, nil, nil
+	case <-timeout:
+		return lastIPs, l.ended, nil
+	case <-ctx.Done():
+		return nil, nil, fmt.Errorf("lookup %s: %w", r.host, context.Cause(ctx))
+	}
+}
