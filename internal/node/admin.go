@@ -82,7 +82,7 @@ func (n *node) findDenialVersion(author *api.Author) uint64 {
 
 func (n *node) listOldPasswordUses() map[string]*api.PasswordUse {
 	if current := n.instance.Load(); current != nil && current.data != nil {
-		return current.data.server.ListOldPasswordUses()
+		return current.data.frontend.RESP.ListOldPasswordUses()
 	}
 	return nil
 }
@@ -118,4 +118,8 @@ func (n *node) answerDigestCall(request *callRequest) api.ReplicaDigest {
 	return api.ReplicaDigest{
 		State: api.DigestPending, RowCount: digest.RowCount, ProgressPercent: int(100 * digest.Progress),
 	}
+}
+
+func (c adminCluster) ListClients() api.ClientList {
+	return c.instance.data.frontend.RESP.ListClients()
 }

@@ -12,8 +12,12 @@ import (
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/frontend/feed"
+	"github.com/tervola/quorate/internal/frontend/linkserver"
+	"github.com/tervola/quorate/internal/frontend/nodebackend"
 	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/eventloop"
@@ -45,7 +49,7 @@ type dataPlane struct {
 	catalogSaver            *catalogSaver
 	engineLoop, gatewayLoop *eventloop.Loop
 	engine                  *engine.Engine
-	server                  *respserver.Server
+	frontend                *frontend.Node
 	feed                    *feed.Feed
 	history                 *historyService
 	clients                 *handoffListener
@@ -92,35 +96,44 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	if err != nil {
 		return nil, err
 	}
-	d.server = respserver.New(respserver.Config{
-		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: i.machines.ReadLocal,
-		RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
-		AccessTimeout: cmp.Or(n.options.AccessTimeout, defaultAccessTimeout),
-		Options:       gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
-		MaxInputAge: n.getMaxClientDelay(), IsRestart: d.engine.GetExtent().Last.Index > 0, OnContactGap: n.discardClients,
-		MaxUnstampedWait: n.getMaxUnstampedWait(),
-		GetArrivalTime:   d.gatewayLoop.GetArrivalTime, Stages: n.metrics.stages,
-		PostAndRun: d.gatewayLoop.PostAndRun, SendRequests: d.sendRequests,
-		Propose: func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
-	})
-	i.machines.ConnectViews(d.gatewayLoop, d.engine.SetView, d.server.SetView)
+	d.frontend = d.newFrontend()
+	i.machines.ConnectViews(d.gatewayLoop, d.engine.SetView, d.frontend.SetView)
 	backups := backup.NewSource(d.store, &n.ioBudget)
 	backups.Archive = d.archive
-	cluster := feedCluster{d.server, i}
+	cluster := feedCluster{d.frontend.Service, d.frontend.Backend, i}
 	d.feed = d.newFeed(cluster)
-	d.server.SetHooks(admin.New(adminCluster{cluster, backups}, n.logger), d.feed)
+	d.frontend.Backend.SetHooks(admin.New(adminCluster{cluster, backups}, n.logger), d.feed)
 	return d, nil
+}
+
+func (d *dataPlane) newFrontend() *frontend.Node {
+	i, n, loop := d.instance, d.instance.node, d.gatewayLoop
+	return frontend.NewNode(frontend.Config{
+		Service: service.Config{
+			Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun,
+			RequireAuth: n.requiresAuthentication(), Stages: n.metrics.stages,
+			Propose: func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
+		},
+		Backend: nodebackend.Config{
+			ReadLocal: i.machines.ReadLocal, Store: d.store, GetArrivalTime: loop.GetArrivalTime,
+			AccessTimeout: cmp.Or(n.options.AccessTimeout, defaultAccessTimeout),
+			MaxInputAge:   n.getMaxClientDelay(), OnContactGap: n.discardClients,
+			Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval},
+		},
+		Links: linkserver.Config{SendRequests: d.sendRequests, MaxUnstampedWait: n.getMaxUnstampedWait()},
+		RESP:  respserver.Config{Version: n.options.Version, IsRestart: d.engine.GetExtent().Last.Index > 0},
+	})
 }
 
 func (d *dataPlane) start() {
 	d.engineLoop.Start(d.engine)
-	d.gatewayLoop.Start(d.server)
+	d.gatewayLoop.Start(d.frontend)
 	d.history.start()
 	d.instance.watchers.Go(d.catalogSaver.saveUntilStopped)
 	d.instance.watchers.Go(d.instance.publishStartupState)
-	d.instance.watchers.Go(func() { d.server.ConfirmStatePeriodically(d.instance.ctx) })
+	d.instance.watchers.Go(func() { d.frontend.Backend.ConfirmStatePeriodically(d.instance.ctx) })
 	d.instance.watchers.Go(func() {
-		if err := d.server.Serve(d.clients, d.instance.node.clientTLS); err != nil {
+		if err := d.frontend.RESP.Serve(d.clients, d.instance.node.clientTLS); err != nil {
 			d.instance.fail(err)
 		}
 	})
@@ -169,8 +182,8 @@ func (d *dataPlane) shutDown() {
 	ctx, cancel := context.WithTimeout(d.instance.ctx, clientDrainTimeout)
 	defer cancel()
 	abortTimer := time.AfterFunc(clientDrainTimeout/3, func() { d.engineLoop.Post(d.engine.AbortRevocable) })
-	d.server.DrainClients(ctx)
-	defer d.server.Shutdown(ctx)
+	d.frontend.RESP.DrainClients(ctx)
+	defer d.frontend.RESP.Shutdown(ctx)
 	abortTimer.Stop()
 
 	view := d.instance.view.Load()
@@ -202,5 +215,5 @@ func hasOtherServingLeader(state *metadata.State, self api.NodeID) bool {
 // closeClients drops the remaining client connections. The instance's context has ended.
 func (d *dataPlane) closeClients() {
 	_ = d.clients.Close()
-	d.server.Shutdown(d.instance.ctx)
+	d.frontend.RESP.Shutdown(d.instance.ctx)
 }

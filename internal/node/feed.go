@@ -6,7 +6,8 @@ import (
 	"errors"
 
 	"github.com/tervola/quorate/internal/frontend/feed"
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/nodebackend"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/storage"
@@ -14,7 +15,8 @@ import (
 
 // feedCluster implements feed.Cluster.
 type feedCluster struct {
-	*respserver.Server
+	*service.Service
+	*nodebackend.Backend
 	instance *instance
 }
 

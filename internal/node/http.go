@@ -49,7 +49,7 @@ func (n *node) newHandler(current *instance) http.Handler {
 	}
 	config := httpapi.Config{Fallback: n.appendReleaseConflict(mux), AllowedHosts: n.listHostNames()}
 	if current != nil && current.data != nil {
-		config.Backend = current.data.server
+		config.Service = current.data.frontend.Service
 	} else if n.self.Role.HasData() {
 		config.ExplainOutage = func() error { return cmp.Or(n.checkReadiness(), errStarting) }
 	}

@@ -188,8 +188,8 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 		w.writeCounter("quorate_store_write_stalls_total", "Write stalls of the store.", float64(store.WriteStallCount))
 	}
 
-	clients := d.server.GetStats()
-	w.writeGauge("quorate_client_connections", "Open RESP connections.", float64(clients.ConnectionCount))
+	clients, sockets := d.frontend.Service.GetStats(), d.frontend.RESP
+	w.writeGauge("quorate_client_connections", "Open RESP connections.", float64(sockets.CountConnections()))
 	w.writeCounter("quorate_failed_logins_total", "Logins with invalid credentials.", float64(clients.FailedLoginCount))
 	w.writeCounter("quorate_client_connections_rejected_total", "RESP connections refused at the limit.",
 		float64(clients.RejectedConnectionCount))
@@ -201,7 +201,8 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	w.writeGauge("quorate_gateway_retained_bytes", "Memory of the acknowledged writes that no majority holds yet.",
 		float64(clients.RetainedBytes))
 	w.writeGauge("quorate_backlog", "Requests that wait for their turn, weighted by size.", float64(clients.Backlog))
-	w.writeGauge("quorate_paused_connections", "Connections that wait for the backlog.", float64(clients.PausedCount))
+	w.writeGauge("quorate_paused_connections", "Connections that wait for the backlog.",
+		float64(sockets.CountPausedConnections()))
 	w.writeFlag("quorate_shedding", "1 while requests are refused for overload.", clients.IsShedding)
 	const requestsHelp = "Requests that this gateway has answered."
 	w.writeCounter("quorate_requests_total", requestsHelp, float64(clients.SuccessCount), "result", "OK")

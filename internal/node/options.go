@@ -48,7 +48,7 @@ type Options struct {
 	// not 0, is the time between its passes, which otherwise grows with their duration.
 	ScrubBytesPerSecond int64
 	ScrubPause          time.Duration
-	// AccessTimeout is respserver.Config.AccessTimeout. The default is defaultAccessTimeout.
+	// AccessTimeout is nodebackend.Config.AccessTimeout. The default is defaultAccessTimeout.
 	AccessTimeout time.Duration
 	// FeedArchive, unless nil, serves CHANGES for cursors that precede the log.
 	FeedArchive *archive.Archive

@@ -13,7 +13,7 @@ func (n *node) noteProgress(from api.NodeID, channel host.Channel) {
 		i.controlLoop.Post(func() { i.machines.Control.Node.NoteProgress(from) })
 	case i.data == nil:
 	case channel == host.ChannelReply:
-		i.data.server.NoteReplyProgress(from)
+		i.data.frontend.NoteReplyProgress(from)
 	case channel == host.ChannelRequest:
 		i.data.engineLoop.Post(func() { i.data.engine.NoteRequestProgress(from) })
 	}

@@ -18,7 +18,7 @@ func (n *node) checkReadiness() error {
 	if err := n.checkReadPath(); err != nil || current == nil || current.data == nil {
 		return err
 	}
-	if outage := current.data.server.GetStats().Leader.WriteOutage; outage != "" {
+	if outage := current.data.frontend.Service.GetStats().Leader.WriteOutage; outage != "" {
 		return errors.New("writes are refused: " + outage)
 	}
 	if current.data.engine.IsDiskFull() {
@@ -33,7 +33,7 @@ func (n *node) getHealth() (health admin.Health) {
 	}
 	health.Release = api.GetRelease()
 	if current := n.instance.Load(); current != nil && current.data != nil {
-		health.Routers = current.data.server.ListRouters()
+		health.Routers = current.data.frontend.Links.ListRouters()
 		health.ArchiverRelease = current.data.archive.GetEarliestRelease()
 	}
 	if current := n.instance.Load(); current != nil && current.getState() != nil {
@@ -80,7 +80,7 @@ func (n *node) checkReadPath() error {
 	case current.data == nil:
 		return nil
 	}
-	return checkLeaderContact(current.data.server.GetStats().Stats, current.getState())
+	return checkLeaderContact(current.data.frontend.Service.GetStats().Stats, current.getState())
 }
 
 // isRejoining reports whether a repair has ended the incarnation, and no other has begun. current may be nil.

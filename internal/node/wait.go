@@ -28,7 +28,7 @@ func (i *instance) publishWait(awaited api.NodeSet) {
 	}
 	i.wait.Store(wait)
 	if i.data != nil {
-		i.data.server.SetStartupWait(wait.state, wait.reason)
+		i.data.frontend.Service.SetStartupWait(wait.state, wait.reason)
 	}
 }
 

@@ -57,7 +57,7 @@ func (r *Router) observeAccess(n *nodeConnection, status *nodeStatus) {
 		r.endLogin(n)
 	}
 	hasChanged := n.isActive() && status.IsAuthorized != r.admitsAnonymous
-	if p == r.anonymous && (hasChanged || r.server.GetState() == nil) {
+	if p == r.anonymous && (hasChanged || r.service.GetState() == nil) {
 		r.admitsAnonymous = status.IsAuthorized
 		r.publishState()
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/feed/cursor"
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 )
 
 // Consumers block in the router, not at a node. A consumer fetches its page without BLOCK, in one of its user's slots.
@@ -25,7 +25,7 @@ const (
 	discardSlotCount, userDiscardSlotCount = 4, 2
 )
 
-// feed implements respserver.Feed.
+// feed reads the change feed from the nodes.
 type feed struct {
 	router                   *Router
 	fetchQueue, discardQueue *fairshare.UserQueue
@@ -41,9 +41,9 @@ func newFeed(r *Router) *feed {
 	}
 }
 
-// ReadChanges implements respserver.Feed.
+// ReadChanges implements service.Commands.
 func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
-	p := f.router.getIdentityPool(respserver.GetIdentity(ctx))
+	p := f.router.getIdentityPool(service.GetIdentity(ctx))
 	if p == nil {
 		return api.ChangesPage{}, errRevoked
 	}
@@ -145,8 +145,8 @@ func (p *pool) relayChanges(ctx context.Context, address string, request api.Cha
 	if request.Table != "" {
 		arguments = append(arguments, "TABLE", request.Table)
 	}
-	command := respserver.RelayedCommand{Text: resp.AppendCommand(nil, arguments...), IsRepeatable: true}
-	command.NodeAddress = address
+	command := relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true}
+	command.nodeAddress = address
 	value, err := p.relayCommand(ctx, &command)
 	if err != nil {
 		return api.ChangesPage{}, err

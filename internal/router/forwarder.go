@@ -20,7 +20,7 @@ var (
 		"may still follow this one; repeat the command later, or on a new connection")
 )
 
-// forwarder implements respserver.Forwarder with one gateway for each user. It belongs to the loop.
+// forwarder implements service.Forwarder with one gateway for each user. It belongs to the loop.
 type forwarder struct {
 	router *Router
 	memory *gateway.Memory
@@ -28,7 +28,7 @@ type forwarder struct {
 	userGateways []*userGateway
 }
 
-// Submit implements respserver.Forwarder.
+// Submit implements service.Forwarder.
 func (f *forwarder) Submit(call *gateway.Call) {
 	p, err := f.router.getPool(call.Request.User, call.Request.Credential), errRevoked
 	if p != nil {
@@ -59,7 +59,7 @@ func attachSession(session *gateway.Session, next *userGateway) *api.Error {
 	return errEarlierWritePending
 }
 
-// Advance implements respserver.Forwarder.
+// Advance implements service.Forwarder.
 func (f *forwarder) Advance() host.Time {
 	deadline := f.router.loop.Now() + time.Hour
 	f.userGateways = slices.DeleteFunc(f.userGateways, func(l *userGateway) bool {
@@ -76,7 +76,7 @@ func (f *forwarder) Advance() host.Time {
 	return deadline
 }
 
-// GetNextBatchTime implements respserver.Forwarder. The clients' sockets are read for all users at once.
+// GetNextBatchTime implements service.Forwarder. The clients' sockets are read for all users at once.
 func (f *forwarder) GetNextBatchTime() (nextAt host.Time) {
 	for _, l := range f.userGateways {
 		nextAt = max(nextAt, l.gateway.GetNextBatchTime())
@@ -84,10 +84,19 @@ func (f *forwarder) GetNextBatchTime() (nextAt host.Time) {
 	return nextAt
 }
 
-// GetContact implements respserver.Forwarder.
+// GetContact implements service.Forwarder.
 func (f *forwarder) GetContact() api.Position { return f.router.contact.Load().position }
 
-// GetStats implements respserver.Forwarder. It sums the counts, and takes the rest from the busiest gateway.
+// GetPublishedContact implements service.Forwarder.
+func (f *forwarder) GetPublishedContact() api.Position { return f.GetContact() }
+
+// GetMaxInputAge implements service.Forwarder.
+func (f *forwarder) GetMaxInputAge() time.Duration { return f.router.getMaxInputAge() }
+
+// GetSnapshotExpiry implements service.Forwarder. A router stores no snapshot; see relayIfLost.
+func (*forwarder) GetSnapshotExpiry(api.SnapshotID) int64 { return 0 }
+
+// GetStats implements service.Forwarder. It sums the counts, and takes the rest from the busiest gateway.
 func (f *forwarder) GetStats() (busiest gateway.Stats) {
 	queuedCount, inFlightCount := 0, 0
 	for _, l := range f.userGateways {

@@ -84,7 +84,7 @@ func (r *Router) startHTTP(socket *net.TCPListener, limits *clientlistener.Limit
 	if socket == nil {
 		return func() {}
 	}
-	accepting := clientlistener.New(socket, r.GetMaxInputAge(), limits)
+	accepting := clientlistener.New(socket, r.getMaxInputAge(), limits)
 	largeRequests := fairshare.NewUserQueue(largeRequestSlotCount, largeRequestSlotCount)
 	var listener net.Listener = httpListener{accepting, largeRequests}
 	if config != nil {

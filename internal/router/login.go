@@ -40,8 +40,8 @@ var (
 	errInvalidLogin  = api.Errorf(api.CodeNoAuth, "invalid user name or password")
 )
 
-// Authenticate implements respserver.Upstream.
-func (r *Router) Authenticate(ctx context.Context, name, password string) (auth.Identity, error) {
+// authenticate returns an identity that is valid in the service's state.
+func (r *Router) authenticate(ctx context.Context, name, password string) (auth.Identity, error) {
 	login := credentials{name, password}
 	if name == "" {
 		return auth.Identity{}, errInvalidLogin
@@ -240,7 +240,7 @@ func (r *Router) publishState() {
 		}
 	}
 	r.addUserGatewayStates(state)
-	r.server.SetView(metadata.View{State: state})
+	r.service.SetState(state)
 }
 
 // addUserGatewayStates gives merged the newest members, and every user's tables. Of two with one name, the newer comes

@@ -57,7 +57,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		}
 		emit(gauge, name, help, value, nil)
 	}
-	stats, source := r.server.GetStats(), r.options.TLSSource
+	stats, source := r.service.GetStats(), r.options.TLSSource
 	emitFlag("ready", "1 if /readyz succeeds.", r.checkReadiness() == nil)
 	emitFlag("tls_reload_failed", "1 if the last SIGHUP found invalid TLS files.", source.HasFailed())
 	expirySeconds := math.MaxInt
@@ -67,7 +67,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	emit(gauge, "certificate_expiry_timestamp_seconds", "When the certificate or its authority expires.", expirySeconds,
 		nil)
 	emit(counter, "failed_logins_total", "Logins with invalid credentials.", int(stats.FailedLoginCount), nil)
-	emit(gauge, "client_connections", "Open connections of clients.", stats.ConnectionCount, nil)
+	emit(gauge, "client_connections", "Open connections of clients.", r.server.CountConnections(), nil)
 	emit(gauge, "node_connections", "Open connections to nodes.", r.dialer.descriptors.GetTotal(), nil)
 	emit(gauge, "unanswered_bytes", "Memory of the unanswered commands.", stats.UsedBytes, nil)
 	emit(gauge, "retained_bytes", "Memory of the acknowledged writes that no majority holds yet.", stats.RetainedBytes,
@@ -76,7 +76,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	emit(counter, "rejected_connections_total", "Connections beyond a share.", int(stats.RejectedConnectionCount), nil)
 	emitFlag("shedding", "1 while requests are refused for overload.", stats.IsShedding)
 	emit(gauge, "backlog", "Requests that wait for their turn, weighted by size.", int(stats.Backlog), nil)
-	emit(gauge, "paused_connections", "Connections that wait for the backlog.", int(stats.PausedCount), nil)
+	emit(gauge, "paused_connections", "Connections that wait for the backlog.", int(r.server.CountPausedConnections()), nil)
 	const requestsHelp = "Forwarded commands, by result."
 	emit(counter, "requests_total", requestsHelp, int(stats.SuccessCount), prometheus.Labels{"result": "OK"})
 	for code, count := range stats.ErrorCounts {

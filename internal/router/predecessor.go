@@ -98,10 +98,10 @@ func (r *Router) prepareTakeover(ctx context.Context, p *predecessor, limits *cl
 	}
 	ctx, cancel := context.WithTimeout(ctx, takeover.Timeout/2)
 	defer cancel()
-	if !waitUntil(ctx, func() bool { return r.server.GetState() != nil && r.anonymous.getActiveNode() != nil }) {
+	if !waitUntil(ctx, func() bool { return r.service.GetState() != nil && r.anonymous.getActiveNode() != nil }) {
 		return fmt.Errorf("this router reaches no node: %w", *r.anonymous.lastFailure.Load())
 	}
-	r.server.AddBackupNodes(p.offer.BackupNodes...)
+	r.backupNodes.addEntries(p.offer.BackupNodes...)
 	var logins errgroup.Group
 	logins.SetLimit(loginSlotCount)
 	for _, login := range p.offer.Logins {
@@ -121,7 +121,7 @@ func (r *Router) resumeLogin(ctx context.Context, login takeover.Login) (auth.Id
 	if p := r.findPool(credentials{login.User, string(login.Password)}); p != nil {
 		return p.getIdentity(), nil
 	}
-	identity, err := r.Authenticate(ctx, login.User, string(login.Password))
+	identity, err := r.authenticate(ctx, login.User, string(login.Password))
 	if err != nil && !hasCode(err, api.CodeNoAuth) {
 		return identity, fmt.Errorf("log in as user %q: %w", login.User, err)
 	}

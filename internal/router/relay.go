@@ -14,7 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/feed/cursor"
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // CHANGES, LOSSES and ADMIN are answered by a node itself, may block, and may have replies of megabytes. Each is
@@ -61,19 +61,29 @@ type relayConnection struct {
 	address string
 }
 
-// Relay implements respserver.Upstream.
-func (r *Router) Relay(ctx context.Context, command *respserver.RelayedCommand) (resp.Value, error) {
-	p := r.getIdentityPool(command.Identity)
+// relayedCommand is a command that a node answers by itself.
+type relayedCommand struct {
+	identity auth.Identity
+	// text is the command in RESP.
+	text         []byte
+	isRepeatable bool
+	// nodeAddress selects the node, unless it is empty. relayCommand sets it to the node that has answered.
+	nodeAddress string
+}
+
+// relayCommand returns a node's reply to a command of ctx's fairshare.Owner. An error reply is a *api.Error.
+func (r *Router) relayCommand(ctx context.Context, command *relayedCommand) (resp.Value, error) {
+	p := r.getIdentityPool(command.identity)
 	if p == nil {
 		return resp.Value{}, errRevoked
 	}
 	limits, owner := r.relayLimits, fairshare.GetOwner(ctx)
-	if !limits.commandBytes.TryAcquire(owner, len(command.Text), 0) {
+	if !limits.commandBytes.TryAcquire(owner, len(command.text), 0) {
 		return resp.Value{}, errRelayMemory
 	}
-	defer limits.commandBytes.Release(owner, len(command.Text))
+	defer limits.commandBytes.Release(owner, len(command.text))
 	queue := limits.changes
-	if command.IsRepeatable {
+	if command.isRepeatable {
 		queue = limits.reports
 	}
 	release, err := p.acquireRelaySlot(ctx, queue)
@@ -106,11 +116,11 @@ func reachesLeader(node *nodeConnection) bool {
 }
 
 // relayCommand repeats command while another attempt is safe and may succeed. A large reply takes ctx's fairshare.Turn.
-func (p *pool) relayCommand(ctx context.Context, command *respserver.RelayedCommand) (resp.Value, error) {
-	if command.NodeAddress != "" {
+func (p *pool) relayCommand(ctx context.Context, command *relayedCommand) (resp.Value, error) {
+	if command.nodeAddress != "" {
 		ctx, cancel := context.WithTimeout(ctx, pinnedTimeout)
 		defer cancel()
-		value, _, err := p.relayOnce(ctx, command.NodeAddress, command)
+		value, _, err := p.relayOnce(ctx, command.nodeAddress, command)
 		return value, describeRelayError(err)
 	}
 	// failedAt is the start of the present run of failures.
@@ -119,14 +129,14 @@ func (p *pool) relayCommand(ctx context.Context, command *respserver.RelayedComm
 		startTime, startNode := time.Now(), p.getActiveNode()
 		value, wasSent, err := p.relayToActiveNode(ctx, command)
 		_, isReply := errors.AsType[*api.Error](err)
-		if wasSent && !command.IsRepeatable && err != nil && !isReply {
+		if wasSent && !command.isRepeatable && err != nil && !isReply {
 			return value, api.Errorf(api.CodeUnknown, "the node may have run the operation, but: %v", err)
 		}
 		wasWorking := wasSent && time.Since(startTime) > requestTimeout/2 && !isCutOff(err)
 		if node := p.getActiveNode(); wasWorking || (isCutOff(err) && node != startNode && reachesLeader(node)) {
 			failedAt = time.Now()
 		}
-		mayRepeat := isTransient(err) && (command.IsRepeatable || !wasSent) && time.Since(failedAt) < requestTimeout
+		mayRepeat := isTransient(err) && (command.isRepeatable || !wasSent) && time.Since(failedAt) < requestTimeout
 		if !mayRepeat || cursor.IsBehind(err) || !sleep.For(ctx, retryInterval) {
 			return value, describeRelayError(err)
 		}
@@ -150,7 +160,7 @@ func describeRelayError(err error) error {
 }
 
 func (p *pool) relayToActiveNode(
-	ctx context.Context, command *respserver.RelayedCommand,
+	ctx context.Context, command *relayedCommand,
 ) (value resp.Value, wasSent bool, err error) {
 	waitContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -163,7 +173,7 @@ func (p *pool) relayToActiveNode(
 	defer node.exchangeCount.Add(-1)
 	attemptContext, stop := joinContexts(ctx, current.ctx)
 	defer stop()
-	if !command.IsRepeatable {
+	if !command.isRepeatable {
 		// The command may have waited in a frozen router's socket, in which case this ends ctx. Only the second request
 		// is sure to carry the contact from before that.
 		err = errors.Join(node.refreshStatus(attemptContext), node.refreshStatus(attemptContext), ctx.Err())
@@ -176,21 +186,21 @@ func (p *pool) relayToActiveNode(
 	}
 	value, wasSent, err = p.relayOnce(attemptContext, node.address, command)
 	if err == nil {
-		command.NodeAddress = node.address
+		command.nodeAddress = node.address
 	}
 	return value, wasSent, err
 }
 
 // relayOnce returns an error reply as a *api.Error.
 func (p *pool) relayOnce(
-	ctx context.Context, address string, command *respserver.RelayedCommand,
+	ctx context.Context, address string, command *relayedCommand,
 ) (value resp.Value, wasSent bool, err error) {
-	connection, err := p.acquireConnection(ctx, address, command.IsRepeatable)
+	connection, err := p.acquireConnection(ctx, address, command.isRepeatable)
 	if err != nil {
 		return value, false, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	_, err = connection.Write(command.Text)
+	_, err = connection.Write(command.text)
 	if err == nil {
 		value, err = resp.NewReader(&turnReader{ctx: ctx, source: connection}, relayBufferBytes).ReadValue()
 	}

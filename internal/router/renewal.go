@@ -7,7 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 )
 
@@ -29,13 +29,13 @@ func (p *pool) relayRenewal(call *gateway.Call) {
 	snapshot := call.Request.Snapshot
 	seconds := strconv.FormatInt(int64(snapshot.TTL/time.Second), 10)
 	ctx := fairshare.WithOwner(p.ctx, fairshare.Owner{User: p.login.user, Address: call.Address})
-	_, err := p.router.Relay(ctx, &respserver.RelayedCommand{
-		Identity: p.getIdentity(), IsRepeatable: true,
-		Text: resp.AppendCommand(nil, "SNAPSHOT", "TTL", seconds, "RENEW", snapshot.ID.String()),
+	_, err := p.router.relayCommand(ctx, &relayedCommand{
+		identity: p.getIdentity(), isRepeatable: true,
+		text: resp.AppendCommand(nil, "SNAPSHOT", "TTL", seconds, "RENEW", snapshot.ID.String()),
 	})
 	response := api.Response{Kind: api.KindSnapshot, Version: snapshot.ID.Position, UnixMillis: snapshot.ID.UnixMillis}
 	if err != nil {
-		response = api.Response{Kind: api.KindSnapshot, Error: respserver.ConvertError(err)}
+		response = api.Response{Kind: api.KindSnapshot, Error: service.ConvertError(err)}
 	}
 	p.router.loop.Post(func() {
 		call.Response = response

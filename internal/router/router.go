@@ -3,8 +3,8 @@
 //	clients ──RESP──> front end ──> each user's gateway ──batches──> write leader
 //	                      └──STALE, AFTER, AT, CHANGES, ADMIN──> the replica that the user's selector has chosen
 //
-// It runs a node's RESP server and gateway. It has no credentials and no files, and holds
-// nothing that outlives its clients' connections. See journal/router.md.
+// It runs a node's RESP server and service, on a backend of its own. It has no credentials and no files, and
+// holds nothing that outlives its clients' connections. See journal/router.md.
 package router
 
 import (
@@ -22,7 +22,9 @@ import (
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -64,24 +66,20 @@ type Options struct {
 	Logger  *slog.Logger
 }
 
-// upstream implements respserver.Upstream.
-type upstream struct {
-	respserver.Forwarder
-	*Router
-}
-
 // Router holds what its pools share.
 type Router struct {
 	forwarder *forwarder
 	options   Options
 	logger    *slog.Logger
 	// ctx outlasts the drain of the clients.
-	ctx       context.Context
-	loop      *eventloop.Loop
-	server    *respserver.Server
-	metrics   *metrics
-	dialer    *dialer
-	addresses addressBook
+	ctx         context.Context
+	loop        *eventloop.Loop
+	service     *service.Service
+	server      *respserver.Server
+	backupNodes backupNodes
+	metrics     *metrics
+	dialer      *dialer
+	addresses   addressBook
 	// anonymous also keeps the contact, and finds a node for logins, in a cluster that has users.
 	anonymous           *pool
 	loginQueue          fairshare.Queue
@@ -119,13 +117,15 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 	}
 	r.loop, r.metrics = loop, newMetrics(r)
 	r.forwarder = &forwarder{router: r, memory: gateway.NewMemory(callBudgetBytes)}
-	// Any start may be a restart, or a library may have sent its first attempt through another router.
-	r.server = respserver.New(respserver.Config{
-		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, Upstream: upstream{r.forwarder, r},
-		RequireAuth: options.RequireAuth, Version: options.Version, Options: gateway.Options{MaxBytes: callBudgetBytes},
-		IsRestart: true, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,
+	r.service = service.New(service.Config{
+		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RequireAuth: options.RequireAuth,
+		MaxCallBytes: callBudgetBytes, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,
+	}, &backend{r.forwarder, newFeed(r), r})
+	r.server = respserver.New(r.service, respserver.Config{
+		Version: options.Version, DescribeProcess: r.describeProcess, HasLittleMemory: true, IsOnlyAddress: true,
+		// Any start may be a restart, or a library may have sent its first attempt through another router.
+		IsRestart: true,
 	})
-	r.server.SetHooks(nil, newFeed(r))
 	r.anonymous = r.newPool(credentials{})
 	r.pools.Store(&poolSet{"": {r.anonymous}})
 	r.forwarder.userGateways = []*userGateway{r.anonymous.userGateway}
@@ -134,10 +134,20 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 		r.contact.Store(&contact{previous.offer.Contact, previous.offer.SealedContact})
 		r.discardClients = []func(){previous.discardInput}
 	}
-	loop.Start(r.server)
+	loop.Start(r)
 	go r.anonymous.selectNodes(nil)
 	go r.closeIdlePools()
 	return r, nil
+}
+
+// Receive implements host.Machine. The router's loop has no peers: its links post their messages to it.
+func (*Router) Receive(api.NodeID, host.Channel, []byte) {}
+
+// Advance implements host.Machine.
+func (r *Router) Advance() host.Time {
+	deadline := r.service.Advance()
+	r.server.FlushReplies()
+	return deadline
 }
 
 // runOnLoop returns once call has run. If the router has closed, call may never run instead.
@@ -172,18 +182,18 @@ func newUnreachableError(cause error) *api.Error {
 	return api.NewNoLeaderError("the router reaches no node: %v", cause)
 }
 
-// GetMaxInputAge implements respserver.Upstream.
-func (r *Router) GetMaxInputAge() time.Duration {
+// getMaxInputAge returns how long a write may wait unread.
+func (r *Router) getMaxInputAge() time.Duration {
 	return max(time.Duration(r.maxClientDelay.Load()), minClientDelay)
 }
 
-// GetNodeName implements respserver.Upstream.
-func (r *Router) GetNodeName(identity auth.Identity) string {
-	p := r.getIdentityPool(identity)
-	if p == nil {
-		return ""
+// describeProcess returns the section of INFO that names the node that gets the user's commands.
+func (r *Router) describeProcess(identity auth.Identity) string {
+	nodeName := ""
+	if p := r.getIdentityPool(identity); p != nil {
+		nodeName = getNodeName(p.getActiveNode())
 	}
-	return getNodeName(p.getActiveNode())
+	return "\r\n# Router\r\nrouter_node:" + nodeName + "\r\n"
 }
 
 func getNodeName(n *nodeConnection) string {
@@ -207,8 +217,8 @@ func (r *Router) reportMove(p *pool, from, to *nodeConnection, reason string) {
 // reportDialFailure follows a failed dial of a pool that has no node.
 func (r *Router) reportDialFailure(p *pool, err error) {
 	p.recordFailure(err)
-	if r.server.GetState() == nil {
-		r.server.SetStartupWait(nil, "the router reaches no node: "+err.Error())
+	if r.service.GetState() == nil {
+		r.service.SetStartupWait(nil, "the router reaches no node: "+err.Error())
 	}
 	if hasCode(err, api.CodeNoAuth) {
 		r.runOnLoop(func() { r.revokePool(p) })

@@ -160,7 +160,7 @@ func (r *Router) listenForClients(
 			}
 			sockets.successors = r.listenForSuccessors(sockets.clients)
 		}
-		listener = clientlistener.New(sockets.clients, r.GetMaxInputAge(), limits)
+		listener = clientlistener.New(sockets.clients, r.getMaxInputAge(), limits)
 		r.discardClients = append(r.discardClients, listener.Discard)
 		if previous != nil && previous.inputContext.Err() != nil {
 			listener.Discard()

@@ -111,7 +111,7 @@ func (r *Router) offerSockets(channel *takeover.Channel, sockets *listeningSocke
 	contact := r.contact.Load()
 	offer := takeover.Offer{
 		Version: takeover.Version, ClusterID: r.dialer.pin.GetID(), HTTPAddress: r.options.HTTPAddress,
-		Contact: contact.position, SealedContact: contact.sealed, BackupNodes: r.server.ListBackupNodes(),
+		Contact: contact.position, SealedContact: contact.sealed, BackupNodes: r.backupNodes.listEntries(),
 		ConnectionCount: sockets.limits.CountIdentified(),
 	}
 	for _, p := range r.pools.Load().listPools() {

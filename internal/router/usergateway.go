@@ -66,7 +66,7 @@ func (r *Router) newUserGateway(p *pool) *userGateway {
 		Host: l, SendBatch: l.sendBatch, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory,
 		Options:     gateway.Options{LargeReadBytes: largeReadBytes},
 		GetContact:  func() api.Position { return r.contact.Load().position },
-		DecodeValue: r.server.DecodeValue,
+		DecodeValue: r.service.DecodeValue,
 	}
 	_, _ = rand.Read(config.IDKey[:]) // It never fails.
 	l.gateway = gateway.New(config)
@@ -136,7 +136,7 @@ func (l *userGateway) setState(state *metadata.State) {
 	l.publishView()
 	r := l.pool.router
 	r.addresses.setMembers(addresses)
-	if r.server.GetState() != nil {
+	if r.service.GetState() != nil {
 		r.publishState()
 	}
 }
@@ -144,7 +144,7 @@ func (l *userGateway) setState(state *metadata.State) {
 // revokeReads ends the waiting reads that the rights in l.state deny. New requests are left to the nodes, because
 // l.state may lack a right that has just been granted.
 func (l *userGateway) revokeReads() {
-	l.pool.router.server.RevokeReads(func(request *api.Request) *api.Error {
+	l.pool.router.service.RevokeReads(func(request *api.Request) *api.Error {
 		if request.Credential != l.pool.credential {
 			return nil
 		}

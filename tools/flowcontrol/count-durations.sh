@@ -6,7 +6,7 @@ set -euo pipefail
 
 # The last element of each package that a write passes from its socket to its receipt, and the lease's. The list has
 # the names of every release.
-commit_path='router|clientlistener|frontend|respserver|gateway|overload|fairshare|pacing|probe|forward|transport|eventloop'
+commit_path='router|clientlistener|frontend|respserver|linkserver|nodebackend|service|gateway|overload|fairshare|pacing|probe|forward|transport|eventloop'
 commit_path+='|engine|txn|commit|monitor|replicastate|replication|wal|diskio|control'
 test_tools='verify|devtools|sim|faultsuite|scenario|bench|devcluster|quorate-verify'
 unit='\btime\.(Nanosecond|Microsecond|Millisecond|Second|Minute|Hour)\b'

@@ -57,7 +57,7 @@ type Cluster interface {
 	ReportReadFailure(err error)
 }
 
-// Feed implements respserver.Feed.
+// Feed implements nodebackend.Feed.
 type Feed struct {
 	log       Log
 	store     Store
@@ -92,7 +92,7 @@ func (f *Feed) SetArchive(source Archive) {
 // Call it before ReadChanges.
 func (f *Feed) SetAccessTimeout(timeout time.Duration) { f.accessTimeout = timeout }
 
-// ReadChanges implements respserver.Feed. A page is empty only if no applied write follows the cursor.
+// ReadChanges implements nodebackend.Feed. A page is empty only if no applied write follows the cursor.
 // Pages share their keys and values, so the caller must not modify them. A page takes ctx's fairshare.Turn before it
 // grows beyond api.SmallPageBytes.
 func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {

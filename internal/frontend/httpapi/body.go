@@ -12,7 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/base/strictjson"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -46,12 +46,12 @@ func (e *exchange) runWithBody(writer http.ResponseWriter, run operation) (any, 
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
 	// Until here the connection could be replaced, so slow bodies keep no other client out.
 	if accepted := clientlistener.FindConn(e.request.Context()); accepted != nil {
-		if err := e.handler.config.Backend.IdentifyConnection(accepted, e.access.GetOwner().User); err != nil {
+		if err := e.handler.config.Service.IdentifyConnection(accepted, e.access.GetOwner().User); err != nil {
 			writer.Header().Set("Connection", "close")
 			return nil, e.explainEarlyRefusal(api.Errorf(api.CodeRefused, "%v", err), bufferedBody{e})
 		}
 	}
-	if err := e.handler.config.Backend.BeginRequest(); err != nil {
+	if err := e.handler.config.Service.BeginRequest(); err != nil {
 		writer.Header().Set("Connection", "close")
 		return nil, e.explainEarlyRefusal(err, bufferedBody{e})
 	}
@@ -64,7 +64,7 @@ func (e *exchange) runWithBody(writer http.ResponseWriter, run operation) (any, 
 func (e *exchange) endRequest(writer http.ResponseWriter) {
 	if e.hasBegun {
 		_ = http.NewResponseController(writer).Flush() // It fails if the client has gone.
-		e.handler.config.Backend.EndRequest()
+		e.handler.config.Service.EndRequest()
 	}
 }
 
@@ -137,7 +137,7 @@ func (e *exchange) readBody(source io.Reader) error {
 				size = min(size, int(declaredSize)+1)
 			}
 			if size > freeBodyBytes && !e.bodyHold.Resize(e.access.GetOwner(), size) {
-				return respserver.ErrInputOverload
+				return service.ErrInputOverload
 			}
 			e.body = append(make([]byte, 0, size), e.body...)
 		}

@@ -33,7 +33,7 @@ func TestDrainWaitsForTheReplyToARequestAndRefusesNewOnes(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	node.Server.DrainClients(ctx)
+	node.RESP.DrainClients(ctx)
 	require.Error(t, ctx.Err(), "DrainClients has returned while a write was unanswered")
 
 	refusal := sendRequest(t, root, "POST /v1/put", putBody)
@@ -46,7 +46,7 @@ func TestDrainWaitsForTheReplyToARequestAndRefusesNewOnes(t *testing.T) {
 	require.Contains(t, refusal.Body.String(), `"reason":"closing"`)
 
 	release()
-	node.Server.DrainClients(t.Context())
+	node.RESP.DrainClients(t.Context())
 	require.True(t, recorder.Flushed)
 	require.Equal(t, http.StatusOK, recorder.Code)
 }
@@ -65,7 +65,7 @@ func TestDrainWaitsForNoBlockedFeedReadAndNoIncompleteBody(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	node.Server.DrainClients(ctx)
+	node.RESP.DrainClients(ctx)
 	require.NoError(t, ctx.Err())
 	require.Contains(t, (<-replies).Body.String(), `"reason":"closing"`)
 }

@@ -144,7 +144,7 @@ func TestEveryFieldReachesTheBackend(t *testing.T) {
 		received <- fmt.Sprintf("%+v %+v", recorded, request.Snapshot)
 		return respservertest.EchoKey(request)
 	})
-	node.Server.SetHooks(nil, feedFunc(func(request api.ChangesRequest) { received <- fmt.Sprintf("%+v", request) }))
+	node.Backend.SetHooks(nil, feedFunc(func(request api.ChangesRequest) { received <- fmt.Sprintf("%+v", request) }))
 	for _, shape := range listRequestShapes(t) {
 		recordRequest := func(name, value string) string {
 			body := shape.formatBody(name, value)
@@ -189,5 +189,5 @@ func TestEveryInvalidFieldIsNamedInAnError(t *testing.T) {
 			}
 		}
 	}
-	require.Zero(t, node.Server.GetStats().SuccessCount)
+	require.Zero(t, node.Service.GetStats().SuccessCount)
 }

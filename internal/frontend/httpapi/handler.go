@@ -16,7 +16,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/fairshare"
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -25,9 +25,9 @@ var openAPIDocument []byte
 
 // Config holds the handler's dependencies.
 type Config struct {
-	// Backend is nil on a witness, and while a data node's files are not open.
-	Backend *respserver.Server
-	// ExplainOutage returns why a data node has no Backend. It is nil on a witness.
+	// Service is nil on a witness, and while a data node's files are not open.
+	Service *service.Service
+	// ExplainOutage returns why a data node has no Service. It is nil on a witness.
 	ExplainOutage func() error
 	// Fallback serves every path outside /v1/: metrics, health checks and the dashboard.
 	Fallback http.Handler
@@ -120,7 +120,7 @@ func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	if err == nil {
 		return
 	}
-	failure := respserver.ConvertError(err)
+	failure := service.ConvertError(err)
 	if failure.Code == api.CodeNoAuth {
 		addChallenge(writer, request)
 	}
@@ -139,27 +139,27 @@ func rejectMisplacedArguments(request *http.Request) error {
 	return nil
 }
 
-// The routes that only call respserver.Access.RunAdmin.
+// The routes that only call service.Access.RunAdmin.
 const (
 	statusPattern = "GET /v1/status"
 	adminPattern  = "POST /v1/admin/{operation}"
 )
 
-func (h *handler) authenticateRequest(request *http.Request) (access respserver.Access, err error) {
-	if h.config.Backend == nil && h.config.ExplainOutage != nil {
+func (h *handler) authenticateRequest(request *http.Request) (access service.Access, err error) {
+	if h.config.Service == nil && h.config.ExplainOutage != nil {
 		return access, api.Errorf(api.CodeRefused, "%v", h.config.ExplainOutage()).WithReason(api.ErrorClosing)
 	}
-	if h.config.Backend == nil {
+	if h.config.Service == nil {
 		return access, api.Errorf(api.CodeRefused, "this node is a witness: send requests to a data node")
 	}
 	var identity auth.Identity
 	if name, password, ok := request.BasicAuth(); ok {
-		if identity, err = h.config.Backend.Authenticate(request.Context(), name, password); err != nil {
+		if identity, err = h.config.Service.Authenticate(request.Context(), name, password); err != nil {
 			return access, err
 		}
 	}
 	if request.Pattern == statusPattern || request.Pattern == adminPattern {
-		return h.config.Backend.GetAdminAccess(identity)
+		return h.config.Service.GetAdminAccess(identity)
 	}
-	return h.config.Backend.GetAccess(identity)
+	return h.config.Service.GetAccess(identity)
 }

@@ -24,7 +24,7 @@ const putBody = `{"table": "t", "key": "k", "value": "v"}`
 
 func startHandler(t testing.TB, respond func(*api.Request) api.Response) (http.Handler, *respservertest.Node) {
 	node := respservertest.Start(t, respservertest.Config{Respond: respond})
-	return New(Config{Backend: node.Server, Fallback: http.NotFoundHandler(), AllowedHosts: []string{"a1.test"}}), node
+	return New(Config{Service: node.Service, Fallback: http.NotFoundHandler(), AllowedHosts: []string{"a1.test"}}), node
 }
 
 // sendRequest calls the handler in process. headers alternates names and values.
@@ -110,7 +110,7 @@ func TestLargeReadIsRefusedWhileRepliesAreUnread(t *testing.T) {
 		return api.Response{Found: true, Value: make([]byte, 100<<10)}
 	})
 	const getBody = `{"table": "t", "key": "k"}`
-	access, err := node.Server.GetAccess(auth.Identity{})
+	access, err := node.Service.GetAccess(auth.Identity{})
 	require.NoError(t, err)
 	access.Address = fairshare.ParseAddress("192.0.2.1:1") // As in httptest.
 	release, err := access.ReserveOutput(512<<20, func() {})
@@ -119,7 +119,7 @@ func TestLargeReadIsRefusedWhileRepliesAreUnread(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/put", putBody).Code)
 	release()
 	require.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/get", getBody).Code)
-	require.Zero(t, node.Server.GetStats().OutputBytes)
+	require.Zero(t, node.Service.GetStats().OutputBytes)
 }
 
 func TestInvalidBodiesNameTheCause(t *testing.T) {
@@ -148,7 +148,7 @@ func TestInvalidBodiesNameTheCause(t *testing.T) {
 		assert.Contains(t, recorder.Body.String(), test[2])
 	}
 	assert.Contains(t, sendRequest(t, root, "POST /v1/put", putBody, "If-None-Match", "*").Body.String(), "use if_version")
-	require.Zero(t, node.Server.GetStats().SuccessCount)
+	require.Zero(t, node.Service.GetStats().SuccessCount)
 }
 
 func TestOtherOriginsAndHostNamesAreRejected(t *testing.T) {

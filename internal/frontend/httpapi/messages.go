@@ -3,7 +3,7 @@ package httpapi
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 )
 
 // The JSON messages of openapi.json. A test compares their fields with its schemas.
@@ -146,7 +146,7 @@ type positionReply struct {
 }
 
 type lossesReply struct {
-	Losses []respserver.Loss `json:"losses"`
+	Losses []service.Loss `json:"losses"`
 }
 
 type change struct {

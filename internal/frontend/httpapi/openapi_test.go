@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 )
 
 type schema struct {
@@ -82,7 +82,7 @@ func TestOpenAPISchemasMatchTheMessageTypes(t *testing.T) {
 		"GetRequest": getRequest{}, "RangeRequest": rangeRequest{}, "AwaitRequest": awaitRequest{},
 		"OutcomeRequest": outcomeRequest{},
 		"CancelRequest":  cancelRequest{}, "ChangesRequest": changesRequest{}, "Row": rangeRow{}, "Change": change{},
-		"Loss": respserver.Loss{}, "Error": errorReply{},
+		"Loss": service.Loss{}, "Error": errorReply{},
 	} {
 		var fieldNames []string
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(message)) {

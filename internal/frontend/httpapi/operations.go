@@ -11,14 +11,14 @@ import (
 	"github.com/tervola/quorate/internal/base/strictjson"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/flow/fairshare"
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 )
 
 // exchange is one authenticated request.
 type exchange struct {
 	handler *handler
 	request *http.Request
-	access  respserver.Access
+	access  service.Access
 	// body is charged to bodyHold until dropBody.
 	body     []byte
 	bodyHold *fairshare.Hold
@@ -139,7 +139,7 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 	if err := request.SetStart(string(message.Position)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := e.handler.config.Backend.NewHookContext(e.request.Context())
+	ctx, cancel := e.handler.config.Service.NewHookContext(e.request.Context())
 	defer cancel()
 	page, turn, err := e.access.ReadChanges(ctx, request)
 	e.readBytes = page.EstimateSize()
@@ -163,14 +163,14 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 }
 
 func runLosses(e *exchange) (any, error) {
-	ctx, cancel := e.handler.config.Backend.NewHookContext(e.request.Context())
+	ctx, cancel := e.handler.config.Service.NewHookContext(e.request.Context())
 	defer cancel()
 	losses, err := e.access.ListLosses(ctx)
 	return lossesReply{losses}, err
 }
 
 func runAdmin(e *exchange, name string) (any, error) {
-	ctx, cancel := e.handler.config.Backend.NewHookContext(e.request.Context())
+	ctx, cancel := e.handler.config.Service.NewHookContext(e.request.Context())
 	defer cancel()
 	result, err := e.access.RunAdmin(ctx, name, e.body)
 	return json.RawMessage(result), err

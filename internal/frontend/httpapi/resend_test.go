@@ -17,8 +17,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
-	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -27,7 +27,7 @@ func TestRefusalIsDefiniteOnlyWithoutAClientID(t *testing.T) {
 	overloaded, _ := startHandler(t, func(*api.Request) api.Response {
 		return api.Response{Error: api.Errorf(api.CodeRefused, "overload")}
 	})
-	unjoined := New(Config{Backend: respservertest.Start(t, respservertest.Config{IsUnjoined: true}).Server})
+	unjoined := New(Config{Service: respservertest.Start(t, respservertest.Config{IsUnjoined: true}).Service})
 	handlers := map[string]http.Handler{"overloaded": overloaded, "unjoined": unjoined, "witness": New(Config{})}
 	for name, root := range handlers {
 		assert.Equal(t, http.StatusServiceUnavailable, sendRequest(t, root, "POST /v1/put", putBody).Code, name)
@@ -57,7 +57,7 @@ func checkRefusalsOfPuts(t *testing.T, valueBytes int, sendPut func(body string)
 func TestRefusalForTheInputBudgetFindsTheRequestID(t *testing.T) {
 	const budgetBytes = 10 * freeBodyBytes
 	node := respservertest.Start(t, respservertest.Config{InputBudgetBytes: budgetBytes})
-	root := New(Config{Backend: node.Server})
+	root := New(Config{Service: node.Service})
 	checkRefusalsOfPuts(t, 10*budgetBytes, func(body string) (int, string) {
 		recorder := sendRequest(t, root, "POST /v1/put", body)
 		return recorder.Code, recorder.Body.String()
@@ -89,11 +89,11 @@ func TestWriteWhoseWaitForADecoderEndsIsUnknown(t *testing.T) {
 	cancel()
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://127.0.0.1/v1/put", nil)
 	request.Pattern = putPattern
-	access, err := node.Server.GetAccess(auth.Identity{})
+	access, err := node.Service.GetAccess(auth.Identity{})
 	require.NoError(t, err)
 	e := &exchange{handler: &handler{}, request: request, access: access, body: make([]byte, largeMessageBytes+1)}
 	e.bodyHold = access.NewInputHold(func() {})
-	require.Equal(t, api.CodeUnknown, respserver.ConvertError(e.decodeBody(new(writeRequest))).Code)
+	require.Equal(t, api.CodeUnknown, service.ConvertError(e.decodeBody(new(writeRequest))).Code)
 }
 
 func TestRefusalForTheConnectionLimitFindsTheRequestID(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 )
 
 var operationKinds = map[string]api.OperationKind{
@@ -54,7 +54,7 @@ func (e *exchange) requestWithGeneratedID(request api.Request) (any, error) {
 	if err == nil {
 		return receipt, nil
 	}
-	failure := respserver.ConvertError(err)
+	failure := service.ConvertError(err)
 	failure = cmp.Or(failure.Attempt, failure) // The ID has had no other attempt.
 	if failure.Code == api.CodeRefused && failure.Reason == api.ErrorFencedResend {
 		e.requestID = ""
@@ -66,7 +66,7 @@ func (e *exchange) requestWithGeneratedID(request api.Request) (any, error) {
 // explainEarlyRefusal returns the reply to a request that failed with err before its operation had decoded the body.
 // That may be a resend, unless body, which is at its first byte, can be read, and has no ID.
 func (e *exchange) explainEarlyRefusal(err error, body io.Reader) error {
-	failure := respserver.ConvertError(err)
+	failure := service.ConvertError(err)
 	if failure.Code != api.CodeRefused || !slices.Contains(effectPatterns, e.request.Pattern) {
 		return failure
 	}
@@ -82,7 +82,7 @@ func convertSince(since *api.Position) api.Position {
 	if since == nil {
 		return api.Position{}
 	}
-	return respserver.ConvertSince(*since)
+	return service.ConvertSince(*since)
 }
 
 func (o *transactionOperation) convertOperation() (api.Operation, error) {
@@ -141,7 +141,7 @@ func (e *exchange) requestReceipt(request *api.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt, state := response.Receipt, e.handler.config.Backend.GetState()
+	receipt, state := response.Receipt, e.handler.config.Service.GetState()
 	return receiptReply{
 		Position: receipt.Position, Rule: receipt.Rule, Degraded: receipt.Degraded, Reason: receipt.Reason.String(),
 		ConfirmedBy: state.ListConfirmerNames(&receipt),
@@ -178,7 +178,7 @@ func (e *exchange) requestOutcome(request *api.Request, message *outcomeRequest)
 		State:       response.Outcome.String(),
 		Position:    newOptional(response.Version, response.Version != api.Position{}),
 		Rule:        newOptional(response.Receipt.Rule, response.Receipt.Rule != ""),
-		ConfirmedBy: e.handler.config.Backend.GetState().ListConfirmerNames(&response.Receipt),
+		ConfirmedBy: e.handler.config.Service.GetState().ListConfirmerNames(&response.Receipt),
 		AtRisk:      response.Receipt.AtRisk,
 		User:        newOptional(request.GetIDOwner(), request.GetIDOwner() != ""),
 	}, nil

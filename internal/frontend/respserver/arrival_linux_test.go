@@ -1,6 +1,7 @@
 package respserver
 
 import (
+	"context"
 	"net"
 	"os"
 	"sync/atomic"
@@ -13,7 +14,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
-	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -52,9 +52,16 @@ func TestHTTPWriteSeesThatItsClientHasClosed(t *testing.T) {
 	defer stream.Close()
 	_, err = stream.Read(make([]byte, 2)) // It dates the request, and leaves input in the socket.
 	require.NoError(t, err)
-	call := &gateway.Call{Request: api.Request{Kind: api.KindWrite}, IDText: []byte("r"), Session: new(gateway.Session)}
-	call.Request.ID = api.HashRequestID(call.IDText)
-	m.admitSingleCall(stream.(*clientlistener.HTTPStream).GetRequestContext(), call)
+	access, err := m.service.GetAccess(auth.Identity{Name: "first"})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(stream.(*clientlistener.HTTPStream).GetRequestContext())
+	m.onSubmit = func() {
+		m.advanceServer()
+		cancel()
+	}
+	write := &api.Request{Operations: []api.Operation{{Table: []byte("t"), Key: []byte("k")}}}
+	_, _ = access.Execute(ctx, write, []byte("r"))
+	call := m.cluster.calls[0]
 	require.Positive(t, call.ArrivedAt)
 	require.NotNil(t, call.Session.Peer)
 	require.False(t, call.Session.Peer.HasClosed())
@@ -73,8 +80,8 @@ func TestPipelinedWriteFromTheAcceptBacklogArrivedBeforeTheAccept(t *testing.T) 
 	c.setIdentity(auth.Identity{Name: "first"})
 	c.readsBeforePolling = 10
 	require.ErrorContains(t, c.readCommands(), "EOF")
-	require.Len(t, m.inbox, 1)
-	require.Less(t, m.inbox[0].call.ArrivedAt, m.loop.Time-delay/2)
+	require.Len(t, m.listStartedCalls(), 1)
+	require.Less(t, m.cluster.calls[0].ArrivedAt, m.loop.Time-delay/2)
 }
 
 // A throttled process polls while it leaves a socket unread, whose client keeps sending.
@@ -98,8 +105,8 @@ func TestPipelinedWriteCountsFromTheLastPollThatFoundItsSocketEmpty(t *testing.T
 	}
 	require.NoError(t, client.(*net.TCPConn).CloseWrite())
 	require.ErrorContains(t, c.readCommands(), "EOF")
-	require.Len(t, m.inbox, 1)
-	require.Equal(t, 3*time.Hour, m.inbox[0].call.ArrivedAt)
+	require.Len(t, m.listStartedCalls(), 1)
+	require.Equal(t, 3*time.Hour, m.cluster.calls[0].ArrivedAt)
 }
 
 // Without a watch, the write would count from the previous read, and seem to precede every failure since then.
@@ -123,12 +130,10 @@ func TestStartedConnectionIsWatchedUntilItCloses(t *testing.T) {
 	require.NoError(t, err)
 	var arrivedAt host.Time
 	require.Eventually(t, func() bool {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		if len(m.inbox) > 0 {
-			arrivedAt = m.inbox[0].call.ArrivedAt
+		if len(m.listStartedCalls()) > 0 {
+			arrivedAt = m.cluster.calls[0].ArrivedAt
 		}
-		return len(m.inbox) > 0
+		return len(m.listStartedCalls()) > 0
 	}, time.Minute, time.Millisecond)
 	require.Equal(t, 2*time.Hour, arrivedAt)
 

@@ -77,13 +77,11 @@ func TestWriteIsNotDatedByLaterBytesThatTLSHasRead(t *testing.T) {
 				result := make(chan error, 1)
 				go func() { result <- c.readCommands() }()
 				require.Eventually(t, func() bool {
-					m.mutex.Lock()
-					defer m.mutex.Unlock()
-					return len(m.inbox) == 1
+					return len(m.listStartedCalls()) == 1
 				}, time.Minute, time.Millisecond)
 				c.socket.stopReading()
 				require.Error(t, <-result)
-				require.Equal(t, trailer == "nothing", m.inbox[0].call.ArrivedAt > time.Hour)
+				require.Equal(t, trailer == "nothing", m.cluster.calls[0].ArrivedAt > time.Hour)
 			})
 		}
 	}

@@ -124,12 +124,12 @@ func (t *arrivalTables) importTable(file *os.File) (*arrivalTable, error) {
 // convertToSystemTime reads the clocks in the order in which a pause between them makes the result earlier.
 func (s *Server) convertToSystemTime(localTime host.Time) int64 {
 	systemNow := readSystemClock()
-	return systemNow - int64(s.readClock()-localTime)
+	return systemNow - int64(s.service.ReadClock()-localTime)
 }
 
 // convertFromSystemTime is the inverse of convertToSystemTime, with an error in the same direction. The result is
 // negative for a time before the start of this process.
 func (s *Server) convertFromSystemTime(systemTime int64) host.Time {
-	now := s.readClock()
+	now := s.service.ReadClock()
 	return now - max(host.Time(readSystemClock()-systemTime), 0)
 }

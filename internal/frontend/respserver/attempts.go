@@ -9,33 +9,21 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 )
 
 // This file applies api.Error.ExplainToResender to each reply that a library may report for a resent command. Every
-// call that was parsed and authorized gets it in finishCall, whatever refused the call.
+// call that was parsed and authorized gets it in FinishCall, whatever refused the call.
 
 // restartResendWindow is how long after its start a server closes the handshakes that it cannot serve. Libraries
 // reconnect within 10 s.
 const restartResendWindow = 15 * time.Second
 
-// hasClientID reports whether call has an effect under an ID that its client chose.
-func hasClientID(call *gateway.Call) bool {
-	return hasEffect(&call.Request) && len(call.IDText) > 0
-}
-
-// explainToResender returns the reply to a parsed request that cause has stopped before it was submitted.
-func explainToResender(request *api.Request, idText []byte, cause error) error {
-	if !hasEffect(request) || len(idText) == 0 || !hasCode(cause, api.CodeRefused) {
-		return cause
-	}
-	return ConvertError(cause).ExplainToResender(idText)
-}
-
 // explainRejection returns the reply to a command that cause has stopped before it became a call.
 func explainRejection(arguments [][]byte, cause error) error {
-	err := ConvertError(cause)
-	if err.Code != api.CodeRefused && !errors.Is(cause, errTooManyClients) {
+	err := service.ConvertError(cause)
+	if err.Code != api.CodeRefused && !errors.Is(cause, service.ErrTooManyClients) {
 		return cause
 	}
 	if len(arguments) == 0 {
@@ -43,13 +31,13 @@ func explainRejection(arguments [][]byte, cause error) error {
 	}
 	specification := findCommand(arguments[0])
 	// A library reports a failed handshake as the result of the command that it is about to resend. It recognizes the
-	// text of errTooManyClients, and connects again.
+	// text of service.ErrTooManyClients, and connects again.
 	if specification.isHandshake {
 		return err.ExplainToResender(nil)
 	}
 	var call gateway.Call
 	if specification.hasEffect && new(argumentParser).parseCall(specification, arguments, &call) == nil {
-		if hasClientID(&call) {
+		if service.HasClientID(&call) {
 			return api.NewRefusedAttemptError(call.IDText, err)
 		}
 	}
@@ -105,7 +93,7 @@ func RefuseInput(input []byte, reason error) (reply []byte, isHandshake bool) {
 // denyAccess answers a command of a client without access.
 func (d *dispatcher) denyAccess(specification *commandSpecification, accessErr error) {
 	if specification.changesMode {
-		_, _ = specification.run(d, Access{}, d.arguments[1:])
+		_, _ = specification.run(d, service.Access{}, d.arguments[1:])
 	}
 	d.addResult(specification, nil, accessErr)
 }
@@ -127,5 +115,5 @@ func (d *dispatcher) addResult(specification *commandSpecification, reply []byte
 func (d *dispatcher) isRefusalOfRestart(err error) bool {
 	s := d.connection.server
 	isRestarting := s.config.IsRestart && time.Since(s.startTime) < restartResendWindow
-	return isRestarting && ConvertError(err).Code == api.CodeRefused
+	return isRestarting && service.ConvertError(err).Code == api.CodeRefused
 }

@@ -24,34 +24,34 @@ func TestRefusedResendIsUnknown(t *testing.T) {
 		response.Error = failure.Load()
 		return response
 	}})
-	client := dialNode(t, node)
+	client := respservertest.Dial(t, node)
 	refusal := api.Errorf(api.CodeRefused, "overload").WithReason(api.ErrorOverload)
 	failure.Store(refusal)
 	require.Regexp(t, "^-UNKNOWN id=x .*: REFUSED overload \\[reason=overload attempt=REFUSED\\]$",
-		client.runInline("PUT t k v ID x"))
-	require.Equal(t, "-REFUSED overload [reason=overload]", client.runInline("PUT t k v"))
-	require.Equal(t, "-REFUSED overload [reason=overload]", client.runInline("OUTCOME x"))
+		client.RunInline("PUT t k v ID x"))
+	require.Equal(t, "-REFUSED overload [reason=overload]", client.RunInline("PUT t k v"))
+	require.Equal(t, "-REFUSED overload [reason=overload]", client.RunInline("OUTCOME x"))
 	for _, definite := range []*api.Error{refusal.MarkAllAttempts(), api.Errorf(api.CodeAborted, "timeout")} {
 		failure.Store(definite)
-		require.Equal(t, "-"+definite.FormatReply(), client.runInline("PUT t k v ID x"))
+		require.Equal(t, "-"+definite.FormatReply(), client.RunInline("PUT t k v ID x"))
 	}
 }
 
 func TestRefusalBeforeTheGatewayDeniesNoResend(t *testing.T) {
-	client := dialNode(t, respservertest.Start(t, respservertest.Config{IsUnjoined: true}))
+	client := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{IsUnjoined: true}))
 	for command, expected := range map[string]string{
 		"ADD t k 1 ID r": "^-UNKNOWN id=r ", "CANCEL r": "^-UNKNOWN id=r ", "HELLO 3 AUTH app secret": "^-UNKNOWN ",
 		"PUT t k v": "^-REFUSED ", "GET t k": "^-REFUSED ",
 	} {
-		require.Regexp(t, expected, client.runInline(command))
+		require.Regexp(t, expected, client.RunInline(command))
 		reply, _ := respserver.RefuseInput([]byte(command+"\r\n"), errors.New("the node is starting"))
 		require.Regexp(t, expected, string(reply))
 	}
 	largeWrite := "PUT t k " + strings.Repeat("v", 200_000)
-	client.sendText(string(resp.AppendCommand(nil, strings.Fields(largeWrite+" ID r")...)))
-	require.Regexp(t, "^-UNKNOWN id=r ", client.readReply())
-	client.sendText(string(resp.AppendCommand(nil, strings.Fields(largeWrite)...)))
-	require.Regexp(t, "^-REFUSED ", client.readReply())
+	client.SendText(string(resp.AppendCommand(nil, strings.Fields(largeWrite+" ID r")...)))
+	require.Regexp(t, "^-UNKNOWN id=r ", client.ReadReply())
+	client.SendText(string(resp.AppendCommand(nil, strings.Fields(largeWrite)...)))
+	require.Regexp(t, "^-REFUSED ", client.ReadReply())
 	reply, _ := respserver.RefuseInput([]byte("*6\r\n$3\r\nPUT\r\n"), errors.New("the node is starting"))
 	require.Regexp(t, "^-UNKNOWN ", string(reply), "the rest of the command may hold an ID")
 }
@@ -71,11 +71,11 @@ func TestRefusalWithoutAServerNamesTheIDAfterALargeValue(t *testing.T) {
 
 func TestRestartedNodeDeniesNoWriteOfItsLastProcess(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{IsRestart: true, IsUnjoined: true})
-	client := dialNode(t, node)
-	require.Contains(t, client.runInline("ADD t k 1 ID r"), "-UNKNOWN id=r ")
-	require.Contains(t, client.runInline("GET t k"), "-REFUSED")
-	client.sendText("HELLO 3 AUTH app secret\r\nADD t k 1 ID r\r\n")
-	client.requireEOF()
+	client := respservertest.Dial(t, node)
+	require.Contains(t, client.RunInline("ADD t k 1 ID r"), "-UNKNOWN id=r ")
+	require.Contains(t, client.RunInline("GET t k"), "-REFUSED")
+	client.SendText("HELLO 3 AUTH app secret\r\nADD t k 1 ID r\r\n")
+	client.RequireEOF()
 	node.SetState(metadata.State{})
-	require.Equal(t, expectedReceipt, dialNode(t, node).runInline("ADD t k 1 ID r"))
+	require.Equal(t, expectedReceipt, respservertest.Dial(t, node).RunInline("ADD t k 1 ID r"))
 }

@@ -2,7 +2,6 @@ package respserver
 
 import (
 	"cmp"
-	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -32,7 +31,7 @@ func getLabel(label *atomic.Pointer[string]) string { return *cmp.Or(label.Load(
 
 // ListClients describes the open connections. It leaves Node empty.
 func (s *Server) ListClients() api.ClientList {
-	connections, now := s.registry.listConnections(), s.readClock()
+	connections, now := s.registry.listConnections(), s.service.ReadClock()
 	groups := map[api.ClientGroup]*api.ClientGroup{}
 	for _, c := range connections {
 		owner, record := c.accepted.GetOwner(), &c.activity
@@ -64,25 +63,4 @@ func (s *Server) ListClients() api.ClientList {
 		list.Clients = append(list.Clients, *group)
 	}
 	return list
-}
-
-// describeOwnClients returns a router's result of an operation about the clients of the process that gets it, or nil
-// for another operation.
-func (s *Server) describeOwnClients(operation string) []byte {
-	const name = "router"
-	var result any
-	switch operation {
-	case api.AdminClientList:
-		list := s.ListClients()
-		list.Node = name
-		result = list
-	case api.AdminSlowWrites:
-		result = api.SlowWrites{Node: name, Writes: s.config.Stages.ListSlowWrites()}
-	case api.AdminSlowRequests:
-		result = api.SlowRequests{Node: name, Requests: s.config.Stages.ListSlowRequests()}
-	default:
-		return nil
-	}
-	encoded, _ := json.Marshal(result) // Its numbers are finite.
-	return encoded
 }

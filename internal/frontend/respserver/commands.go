@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 )
 
@@ -31,8 +32,8 @@ type commandSpecification struct {
 	// parse builds the call of a command that goes through the gateway.
 	parse func(p *argumentParser, call *gateway.Call)
 	// run answers on this node. It returns neither a reply nor an error if it has added its own command.
-	run func(d *dispatcher, access Access, arguments [][]byte) ([]byte, error)
-	// isAdmin says that the command only calls Access.RunAdmin.
+	run func(d *dispatcher, access service.Access, arguments [][]byte) ([]byte, error)
+	// isAdmin says that the command only calls service.Access.RunAdmin.
 	isAdmin bool
 }
 
@@ -51,7 +52,7 @@ const (
 	adminSyntax   = "ADMIN operation [json]"
 )
 
-var unknownCommand = commandSpecification{run: func(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+var unknownCommand = commandSpecification{run: func(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
 	const names = "PUT, DELETE, ADD, TXN, GET, RANGE, SNAPSHOT, AWAIT, OUTCOME, CANCEL, POSITION, LOSSES and CHANGES"
 	return nil, fmt.Errorf("unknown command %.64q; the data commands are %s", d.arguments[0], names)
 }}
@@ -99,29 +100,24 @@ func buildCommandTable() map[string]*commandSpecification {
 }
 
 // rejectHTTP closes at the header of a request that a web page sent, so that its body does not run as commands.
-func rejectHTTP(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+func rejectHTTP(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
 	d.closeConnection()
 	return nil, errors.New("this port serves RESP; send HTTP to the node's HTTP address")
 }
 
-func failWith(err error) func(*dispatcher, Access, [][]byte) ([]byte, error) {
-	return func(*dispatcher, Access, [][]byte) ([]byte, error) { return nil, err }
+func failWith(err error) func(*dispatcher, service.Access, [][]byte) ([]byte, error) {
+	return func(*dispatcher, service.Access, [][]byte) ([]byte, error) { return nil, err }
 }
 
 func newArityError(syntax string) error {
 	return fmt.Errorf("wrong number of arguments; the syntax is %s", syntax)
 }
 
-func runLosses(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) {
+func runLosses(d *dispatcher, access service.Access, arguments [][]byte) ([]byte, error) {
 	if len(arguments) > 0 {
 		return nil, newArityError("LOSSES")
 	}
 	d.runConcurrently(getWeight, func(ctx context.Context, protocol resp.Protocol, answer answerFunc) {
-		if access.server.config.Upstream != nil {
-			reply, err := access.relayCommand(ctx, protocol, access.newRelayedCommand("LOSSES"))
-			answer(err, reply)
-			return
-		}
 		losses, err := access.ListLosses(ctx)
 		answer(err, appendLosses(nil, protocol, losses))
 	})
@@ -129,7 +125,7 @@ func runLosses(d *dispatcher, access Access, arguments [][]byte) ([]byte, error)
 }
 
 // runAdmin is a barrier in the pipeline, so that a table can be created and used in one round trip.
-func runAdmin(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) {
+func runAdmin(d *dispatcher, access service.Access, arguments [][]byte) ([]byte, error) {
 	if len(arguments) > 2 {
 		return nil, newArityError(adminSyntax)
 	}
@@ -143,12 +139,9 @@ func runAdmin(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) 
 	if c.pipeline.aborted.Load() {
 		return nil, net.ErrClosed
 	}
-	if c.inputAge.exceeds(c.server.getMaxInputAge()) {
+	if c.inputAge.exceeds(c.service.GetBackend().GetMaxInputAge()) {
 		d.closeConnection()
 		return nil, errOldInput
-	}
-	if c.server.config.Upstream != nil {
-		return c.relayAdmin(access, string(arguments[0]), body)
 	}
 	result, err := access.RunAdmin(c.getHookContext(), string(arguments[0]), body)
 	return resp.AppendBulk(nil, result), err
@@ -173,7 +166,7 @@ func (d *dispatcher) runConcurrently(
 			replyBytes += len(part)
 		}
 		if err == nil && !cmd.chargeOutput(replyBytes) {
-			err = errOutputOverload
+			err = service.ErrOutputOverload
 		}
 		cmd.setReply(err, parts...)
 		c.flushReplies()

@@ -30,7 +30,7 @@ func TestReplyFormats(t *testing.T) {
 			{Epoch: 2, AfterIndex: 9, Grants: []metadata.Grant{{Tables: []api.TableID{1}}, {Tables: []api.TableID{1}}}},
 		},
 	})
-	client := dialNode(t, node)
+	client := respservertest.Dial(t, node)
 	for command, expected := range map[string]string{
 		"PUT t k v":             expectedReceipt,
 		"AWAIT 3:1042":          expectedReceipt,
@@ -50,46 +50,46 @@ func TestReplyFormats(t *testing.T) {
 		"CLIENT SETINFO a b":    "OK",
 		"CLIENT TRACKING OPTIN": "OK",
 	} {
-		assert.Equal(t, expected, client.runInline(command))
+		assert.Equal(t, expected, client.RunInline(command))
 	}
-	require.Contains(t, client.runInline("INFO"), "loading:0")
-	require.Contains(t, client.runInline("HELLO 3 SETNAME x"), "{server quorate version 7.0.0 proto :3")
-	require.Equal(t, "{value k version 3:1042 in_doubt :0 ttl_ms null}", client.runInline("GET t k"))
-	require.Equal(t, "OK", client.runInline("QUIT"))
-	client.requireEOF()
+	require.Contains(t, client.RunInline("INFO"), "loading:0")
+	require.Contains(t, client.RunInline("HELLO 3 SETNAME x"), "{server quorate version 7.0.0 proto :3")
+	require.Equal(t, "{value k version 3:1042 in_doubt :0 ttl_ms null}", client.RunInline("GET t k"))
+	require.Equal(t, "OK", client.RunInline("QUIT"))
+	client.RequireEOF()
 }
 
 func TestRemainingTTLIsNullOrNotNegative(t *testing.T) {
-	client := dialNode(t, respservertest.Start(t, respservertest.Config{Respond: func(*api.Request) api.Response {
+	client := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{Respond: func(*api.Request) api.Response {
 		rows := []api.Row{{Key: []byte("a")}, {Key: []byte("b"), ExpiresAt: 999}, {Key: []byte("c"), ExpiresAt: 1005}}
 		return api.Response{Found: true, ExpiresAt: 1250, UnixMillis: 1000, Rows: rows}
 	}}))
-	require.Contains(t, client.runInline("GET t k"), "ttl_ms :250]")
+	require.Contains(t, client.RunInline("GET t k"), "ttl_ms :250]")
 	require.Equal(t, "[rows [[a  0:0 null] [b  0:0 :0] [c  0:0 :5]] next null in_doubt :0 time :1000]",
-		client.runInline("RANGE t a z WITHTTL"))
+		client.RunInline("RANGE t a z WITHTTL"))
 }
 
 func TestFingerprintCoversTheUncompressedValue(t *testing.T) {
 	value := strings.Repeat("compressible", 1000)
 	expected := api.ComputeFingerprint([]api.Operation{{Table: []byte("t"), Key: []byte("k"), Value: []byte(value)}})
-	client := dialNode(t, respservertest.Start(t, respservertest.Config{Respond: func(request *api.Request) api.Response {
+	client := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{Respond: func(request *api.Request) api.Response {
 		assert.Less(t, len(request.Operations[0].Value), len(value))
 		assert.Equal(t, expected, request.Fingerprint)
 		return api.Response{Receipt: api.Receipt{Replayed: true}}
 	}}))
-	require.Contains(t, client.runCommand("PUT", "t", "k", value), "replayed :1]")
+	require.Contains(t, client.RunCommand("PUT", "t", "k", value), "replayed :1]")
 }
 
 func TestMissIsNullUnlessInDoubt(t *testing.T) {
-	client := dialNode(t, respservertest.Start(t, respservertest.Config{Respond: func(request *api.Request) api.Response {
+	client := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{Respond: func(request *api.Request) api.Response {
 		return api.Response{InDoubt: string(request.Table) == "fenced"}
 	}}))
-	require.Equal(t, "null", client.runInline("GET t k"))
-	require.Equal(t, "[value null version null in_doubt :1 ttl_ms null]", client.runInline("GET fenced k"))
+	require.Equal(t, "null", client.RunInline("GET t k"))
+	require.Equal(t, "[value null version null in_doubt :1 ttl_ms null]", client.RunInline("GET fenced k"))
 }
 
 func TestInvalidCommandsNameTheCauseAndKeepTheConnection(t *testing.T) {
-	client := dialNode(t, startRejectingNode(t))
+	client := respservertest.Dial(t, startRejectingNode(t))
 	for command, expected := range map[string]string{
 		"SET k v":                           "use PUT table key value",
 		"GET k":                             "the syntax is GET table key",
@@ -139,27 +139,27 @@ func TestInvalidCommandsNameTheCauseAndKeepTheConnection(t *testing.T) {
 		"GET t " + strings.Repeat("k", api.MaxKeyBytes+1):          "key is too large",
 		"TXN" + strings.Repeat(" DELETE t k", api.MaxOperations+1): "1001 operations",
 	} {
-		reply := client.runInline(command)
+		reply := client.RunInline(command)
 		assert.Regexp(t, "^-ERR ", reply)
 		assert.Contains(t, reply, expected)
 	}
 	value := strings.Repeat("v", api.MaxValueBytes)
-	require.Contains(t, client.runCommand("PUT", "t", "k", value+"v"), "value is too large")
-	require.Contains(t, client.runCommand(strings.Fields("TXN"+strings.Repeat(" PUT t k "+value, 5))...),
+	require.Contains(t, client.RunCommand("PUT", "t", "k", value+"v"), "value is too large")
+	require.Contains(t, client.RunCommand(strings.Fields("TXN"+strings.Repeat(" PUT t k "+value, 5))...),
 		"transaction is too large")
-	require.Contains(t, client.runInline("HELLO 4"), "-NOPROTO")
+	require.Contains(t, client.RunInline("HELLO 4"), "-NOPROTO")
 }
 
 func TestHTTPBodyDoesNotRunAsCommands(t *testing.T) {
-	client := dialNode(t, startRejectingNode(t))
-	require.Contains(t, client.runInline("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nPUT t k v"), "this port serves RESP")
-	client.requireEOF()
+	client := respservertest.Dial(t, startRejectingNode(t))
+	require.Contains(t, client.RunInline("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nPUT t k v"), "this port serves RESP")
+	client.RequireEOF()
 }
 
 func TestAuthenticationAndRightsApplyToOpenConnections(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{})
-	client := dialNode(t, node)
-	require.Equal(t, "PONG", client.runInline("PING"))
+	client := respservertest.Dial(t, node)
+	require.Equal(t, "PONG", client.RunInline("PING"))
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
 	setUser := func(hash, right string) {
@@ -169,25 +169,25 @@ func TestAuthenticationAndRightsApplyToOpenConnections(t *testing.T) {
 	}
 	setUser(hash, "write")
 	for _, command := range []string{"GET t k", "ADMIN status", "LOSSES", "HELLO 3", "AUTH app wrong"} {
-		require.Contains(t, client.runInline(command), "-NOAUTH")
+		require.Contains(t, client.RunInline(command), "-NOAUTH")
 	}
-	anonymous := dialNode(t, node)
-	require.Contains(t, anonymous.runInline("*4\r\n$100000"), "-NOAUTH")
-	anonymous.requireEOF()
+	anonymous := respservertest.Dial(t, node)
+	require.Contains(t, anonymous.RunInline("*4\r\n$100000"), "-NOAUTH")
+	anonymous.RequireEOF()
 
-	require.Contains(t, client.runInline("HELLO 2 AUTH app secret\r\nPUT t k "+strings.Repeat("v", 10000)), "proto :2")
-	require.Equal(t, expectedReceipt, client.readReply())
-	require.Equal(t, `["app","status",""]`, client.runInline("ADMIN status"))
+	require.Contains(t, client.RunInline("HELLO 2 AUTH app secret\r\nPUT t k "+strings.Repeat("v", 10000)), "proto :2")
+	require.Equal(t, expectedReceipt, client.ReadReply())
+	require.Equal(t, `["app","status",""]`, client.RunInline("ADMIN status"))
 	setUser(hash, "read")
 	for _, command := range []string{"PUT t k v", "GET other k", "CHANGES 0:0"} {
-		require.Contains(t, client.runInline(command), "-NOPERM")
+		require.Contains(t, client.RunInline(command), "-NOPERM")
 	}
 	setUser("changed", "read")
-	require.Contains(t, client.runInline("GET t k"), "-NOAUTH")
+	require.Contains(t, client.RunInline("GET t k"), "-NOAUTH")
 }
 
 func TestChangesRefusesLongNamesBeforeItWaits(t *testing.T) {
-	client, name := dialNode(t, respservertest.Start(t, respservertest.Config{})), strings.Repeat("n", 100_000)
-	require.Contains(t, client.runCommand("CHANGES", "1:2", "CONSUMER", name), "-ERR invalid consumer name")
-	require.Contains(t, client.runCommand("CHANGES", "1:2", "TABLE", name), "-ERR the table name has 100000 bytes")
+	client, name := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{})), strings.Repeat("n", 100_000)
+	require.Contains(t, client.RunCommand("CHANGES", "1:2", "CONSUMER", name), "-ERR invalid consumer name")
+	require.Contains(t, client.RunCommand("CHANGES", "1:2", "TABLE", name), "-ERR the table name has 100000 bytes")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
@@ -33,6 +34,7 @@ var errQuit = errors.New("connection closing")
 // connection is one client connection.
 type connection struct {
 	server   *Server
+	service  *service.Service
 	accepted *clientlistener.Conn
 	socket   socket
 	// stream is socket, or TLS over it.
@@ -76,7 +78,7 @@ type connection struct {
 	isBufferFull, isRelayed bool
 	// hasTrailingInput says that bytes without plain text, such as an alert, have followed the last plain text.
 	hasTrailingInput bool
-	admission        admissionState
+	admission        service.Admission
 	// worker is the poller's goroutine while that acts as the reader, and otherwise nil.
 	worker *pollWorker
 	// readsBeforePolling is the number of small reads after which the connection enters the poller.
@@ -90,9 +92,7 @@ type connection struct {
 	// forwardedIdentity sent the last data command, if hasForwarded.
 	forwardedIdentity auth.Identity
 	hasForwarded      bool
-	// unconfirmedLoginAt is the time of a login at a node that did not reach the leader, until a confirmed state has
-	// accepted that login. Otherwise it is 0.
-	unconfirmedLoginAt host.Time
+	loginReview       service.LoginReview
 	// hookContext is created by the first ADMIN, LOSSES or CHANGES.
 	hookContext context.Context
 	cancelHooks context.CancelFunc
@@ -103,14 +103,14 @@ type connection struct {
 }
 
 func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls.Config) (*connection, error) {
-	c := &connection{server: server, accepted: accepted, connectionMode: newConnectionMode()}
-	c.activity.openedAt = server.readClock()
-	c.admission.classifier = server.overload.NewClassifier()
+	c := &connection{server: server, service: server.service, accepted: accepted, connectionMode: newConnectionMode()}
+	c.activity.openedAt = server.service.ReadClock()
+	c.admission = c.service.NewAdmission(accepted)
 	c.pipeline.shrunk.L = &c.pipeline.mutex
 	c.stream = &c.socket
 	c.session.Output = c
 	c.session.Peer = &c.socket
-	c.outputHold = fairshare.Hold{Pool: &server.outputPool, Revoke: accepted.Abort}
+	c.outputHold = fairshare.Hold{Pool: &server.service.Output.Pool, Revoke: accepted.Abort}
 	if tlsConfig != nil {
 		c.stream = tls.Server(&c.socket, tlsConfig)
 	}
@@ -161,12 +161,12 @@ func (c *connection) abort() {
 func (c *connection) getHookContext() context.Context {
 	if c.hookContext == nil {
 		ctx, cancel := context.WithCancel(c.accepted.Context)
-		endContext := c.server.registry.shutdownContext
-		if c.server.config.Upstream != nil {
-			endContext = c.server.registry.abortContext // A router's client has no other address to repeat a command on.
+		endContext := c.service.GetShutdownContext()
+		if c.server.config.IsOnlyAddress {
+			endContext = c.service.GetAbortContext()
 		}
 		stop := context.AfterFunc(endContext, cancel)
-		blockContext, endBlocks := context.WithCancel(c.server.registry.shutdownContext)
+		blockContext, endBlocks := context.WithCancel(c.service.GetShutdownContext())
 		c.hookContext = context.WithValue(ctx, blockKey{}, blockContext)
 		c.endBlocks = endBlocks
 		c.cancelHooks = func() {
@@ -188,7 +188,7 @@ func (c *connection) closeSocket() {
 func (c *connection) finish(err error) {
 	defer c.server.registry.removeConnection(c)
 	defer c.closeSocket()
-	defer c.server.authenticator.RecordUse(c.identity)
+	defer c.service.GetAuthenticator().RecordUse(c.identity)
 	defer c.abandonCalls()
 	if c.mayHaveTimedOut(err) {
 		c.endInput()

@@ -26,7 +26,7 @@ import (
 )
 
 // runWithAndWithoutTLS runs test against a node whose key "large" has a value of the maximum size.
-func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, node *respservertest.Node, dial func() *testClient)) {
+func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, node *respservertest.Node, dial func() *respservertest.Client)) {
 	largeValue := make([]byte, api.MaxValueBytes)
 	config := respservertest.Config{Respond: func(request *api.Request) api.Response {
 		response := respservertest.EchoKey(request)
@@ -37,7 +37,7 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, node *respserver
 	}}
 	t.Run("plain", func(t *testing.T) {
 		node := respservertest.Start(t, config)
-		test(t, node, func() *testClient { return dialNode(t, node) })
+		test(t, node, func() *respservertest.Client { return respservertest.Dial(t, node) })
 	})
 	t.Run("tls", func(t *testing.T) {
 		certificateSource := httptest.NewTLSServer(nil)
@@ -46,13 +46,15 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, node *respserver
 		clientConfig.RootCAs.AddCert(certificateSource.Certificate())
 		config.TLS = certificateSource.TLS
 		node := respservertest.Start(t, config)
-		test(t, node, func() *testClient { return newTestClient(t, tls.Client(dialNode(t, node).Conn, clientConfig)) })
+		test(t, node, func() *respservertest.Client {
+			return respservertest.NewClient(t, tls.Client(respservertest.Dial(t, node).Conn, clientConfig))
+		})
 	})
 }
 
 // The clients write everything before reading, far beyond the pipeline limit and the socket buffers.
 func TestLongPipelinesAreAnsweredInOrder(t *testing.T) {
-	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *testClient) {
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *respservertest.Client) {
 		var input []byte
 		var expected []string
 		for i := range 5000 {
@@ -61,72 +63,72 @@ func TestLongPipelinesAreAnsweredInOrder(t *testing.T) {
 				key, key)
 			expected = append(expected, "[value "+key+" version 3:1042 in_doubt :0 ttl_ms null]", key, expectedReceipt)
 		}
-		clients := []*testClient{dial(), dial()}
+		clients := []*respservertest.Client{dial(), dial()}
 		for _, client := range clients {
-			client.sendText(string(input))
+			client.SendText(string(input))
 			require.NoError(t, client.Conn.(interface{ CloseWrite() error }).CloseWrite())
 		}
 		for _, client := range clients {
 			for _, reply := range expected {
-				require.Equal(t, reply, client.readReply())
+				require.Equal(t, reply, client.ReadReply())
 			}
-			client.requireEOF()
+			client.RequireEOF()
 		}
 	})
 }
 
 func TestCommandsOfEverySizeAndFragmentation(t *testing.T) {
-	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *testClient) {
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *respservertest.Client) {
 		client, other := dial(), dial()
 		for size := 1; size <= api.MaxValueBytes; size *= 2 {
 			message := strings.Repeat("m", size)
 			command := string(resp.AppendCommand(nil, "ECHO", message))
-			client.sendText(command[:len(command)/2])
-			require.Equal(t, "PONG", other.runInline("PING"))
-			client.sendText(command[len(command)/2:] + command)
-			require.Equal(t, message, client.readReply())
-			require.Equal(t, message, client.readReply())
+			client.SendText(command[:len(command)/2])
+			require.Equal(t, "PONG", other.RunInline("PING"))
+			client.SendText(command[len(command)/2:] + command)
+			require.Equal(t, message, client.ReadReply())
+			require.Equal(t, message, client.ReadReply())
 		}
 	})
 }
 
 func TestSlowReaderIsBoundedAndDoesNotBlockOthers(t *testing.T) {
-	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *testClient) {
+	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *respservertest.Client) {
 		slow, other := dial(), dial()
-		slow.sendText(strings.Repeat("GET t large\r\n", 2000))
-		waitUntil(t, func() bool { return node.Server.GetStats().OutputBytes > 32<<20 })
+		slow.SendText(strings.Repeat("GET t large\r\n", 2000))
+		respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().OutputBytes > 32<<20 })
 		for range 100 {
-			require.Equal(t, expectedReceipt, other.runInline("PUT t k v"))
+			require.Equal(t, expectedReceipt, other.RunInline("PUT t k v"))
 		}
-		require.Less(t, node.Server.GetStats().OutputBytes, int64(200<<20))
+		require.Less(t, node.Service.GetStats().OutputBytes, int64(200<<20))
 		_ = slow.Close() // With unread input, closing TLS may report a reset.
-		waitUntil(t, func() bool {
-			stats := node.Server.GetStats()
-			return stats.OutputBytes == 0 && stats.ConnectionCount == 1
+		respservertest.WaitUntil(t, func() bool {
+			stats := node.Service.GetStats()
+			return stats.OutputBytes == 0 && node.RESP.CountConnections() == 1
 		})
 	})
 }
 
 func TestProtocolErrorFollowsEarlierRepliesAndCloses(t *testing.T) {
-	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *testClient) {
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *respservertest.Client) {
 		client := dial()
-		require.Equal(t, expectedReceipt, client.runInline("PUT t k v\r\n*1\r\n$99999999999\r\nunread input"))
-		require.Contains(t, client.readReply(), "-ERR protocol error: command is too large")
-		client.requireEOF()
+		require.Equal(t, expectedReceipt, client.RunInline("PUT t k v\r\n*1\r\n$99999999999\r\nunread input"))
+		require.Contains(t, client.ReadReply(), "-ERR protocol error: command is too large")
+		client.RequireEOF()
 	})
 }
 
 func TestShutdownAnswersReceivedCommands(t *testing.T) {
-	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *testClient) {
+	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *respservertest.Client) {
 		client, idle := dial(), dial()
-		require.Equal(t, "PONG", idle.runInline("PING"))
-		client.sendText("CHANGES 0:0 BLOCK 100000\r\nPUT t k v\r\n")
-		waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
-		node.Server.Shutdown(t.Context())
-		require.Contains(t, client.readReply(), "-REFUSED")
-		require.Equal(t, expectedReceipt, client.readReply())
-		client.requireEOF()
-		idle.requireEOF()
+		require.Equal(t, "PONG", idle.RunInline("PING"))
+		client.SendText("CHANGES 0:0 BLOCK 100000\r\nPUT t k v\r\n")
+		respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 1 })
+		node.RESP.Shutdown(t.Context())
+		require.Contains(t, client.ReadReply(), "-REFUSED")
+		require.Equal(t, expectedReceipt, client.ReadReply())
+		client.RequireEOF()
+		idle.RequireEOF()
 	})
 }
 
@@ -140,10 +142,10 @@ func TestIdleConnectionMemory(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc + stats.StackInuse)
 	}
-	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *testClient) {
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *respservertest.Client) {
 		before := measureMemory()
 		for range connectionCount {
-			require.Equal(t, expectedReceipt, dial().runCommand("PUT", "t", "k", strings.Repeat("v", 1024)))
+			require.Equal(t, expectedReceipt, dial().RunCommand("PUT", "t", "k", strings.Repeat("v", 1024)))
 		}
 		connectionBytes := (measureMemory() - before) / connectionCount
 		t.Logf("%d bytes per connection, including the client's socket", connectionBytes)
@@ -171,10 +173,10 @@ func TestServeSurvivesTheOpenFileLimit(t *testing.T) {
 	require.NoError(t, err)
 	wrapped := clientlistener.New(listener.(*net.TCPListener), time.Minute, clientlistener.NewLimits(100))
 	go func() {
-		assert.NoError(t, node.Server.Serve(&exhaustedListener{wrapped, 3}, nil))
+		assert.NoError(t, node.RESP.Serve(&exhaustedListener{wrapped, 3}, nil))
 	}()
 	node.Address = listener.Addr().String()
-	require.Equal(t, "PONG", dialNode(t, node).runInline("PING"))
+	require.Equal(t, "PONG", respservertest.Dial(t, node).RunInline("PING"))
 }
 
 // The mix makes connections enter and leave the poller while other connections share its rounds.
@@ -186,20 +188,20 @@ func TestEachConnectionIsSequencedInOrderUnderMixedTraffic(t *testing.T) {
 		nextSerials[table]++
 		return respservertest.EchoKey(request)
 	}})
-	clients := make([]*testClient, 100)
+	clients := make([]*respservertest.Client, 100)
 	for i := range clients {
-		clients[i] = dialNode(t, node)
+		clients[i] = respservertest.Dial(t, node)
 	}
 	rareCommands := map[int]string{0: "ADMIN status", 13: "ECHO " + strings.Repeat("m", 20<<10)}
 	for round := range 60 {
 		for i, client := range clients {
 			middle := cmp.Or(rareCommands[(round+i)%26], "PING")
-			client.sendText(fmt.Sprintf("DELETE t%d %d\r\n%s\r\nDELETE t%d %d\r\n", i, 2*round, middle, i, 2*round+1))
+			client.SendText(fmt.Sprintf("DELETE t%d %d\r\n%s\r\nDELETE t%d %d\r\n", i, 2*round, middle, i, 2*round+1))
 		}
 		for _, client := range clients {
-			require.Equal(t, expectedReceipt, client.readReply())
-			require.NotRegexp(t, "^-", client.readReply())
-			require.Equal(t, expectedReceipt, client.readReply())
+			require.Equal(t, expectedReceipt, client.ReadReply())
+			require.NotRegexp(t, "^-", client.ReadReply())
+			require.Equal(t, expectedReceipt, client.ReadReply())
 		}
 	}
 }
@@ -207,13 +209,13 @@ func TestEachConnectionIsSequencedInOrderUnderMixedTraffic(t *testing.T) {
 func TestWaitingCommandsAreChargedBeforeCompression(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{})
 	node.SetState(metadata.State{Leader: api.NoNode})
-	client := dialNode(t, node)
-	client.sendText(string(resp.AppendCommand(nil, "PUT", "t", "k", strings.Repeat("v", api.MaxValueBytes))))
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
-	assert.Greater(t, node.Server.GetStats().UsedBytes, api.MaxValueBytes)
+	client := respservertest.Dial(t, node)
+	client.SendText(string(resp.AppendCommand(nil, "PUT", "t", "k", strings.Repeat("v", api.MaxValueBytes))))
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == 1 })
+	assert.Greater(t, node.Service.GetStats().UsedBytes, api.MaxValueBytes)
 	node.SetState(metadata.State{})
-	require.Equal(t, expectedReceipt, client.readReply())
-	require.Zero(t, node.Server.GetStats().UsedBytes)
+	require.Equal(t, expectedReceipt, client.ReadReply())
+	require.Zero(t, node.Service.GetStats().UsedBytes)
 }
 
 // A node that sets its disk aside stops the loop, so no timeout of the gateway would end the call.
@@ -222,12 +224,12 @@ func TestForcedShutdownEndsCallsWithoutAConnection(t *testing.T) {
 	node.SetState(metadata.State{Leader: api.NoNode})
 	result := make(chan error)
 	go func() {
-		_, err := node.Server.Execute(t.Context(), &api.Request{Operations: []api.Operation{{Key: []byte("k")}}})
+		_, err := node.Backend.Execute(t.Context(), &api.Request{Operations: []api.Operation{{Key: []byte("k")}}})
 		result <- err
 	}()
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == 1 })
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	node.Server.Shutdown(ctx)
+	node.RESP.Shutdown(ctx)
 	require.ErrorContains(t, <-result, "UNKNOWN")
 }

@@ -16,10 +16,10 @@ func TestLossesNeedsTheLeadersControlState(t *testing.T) {
 		return api.Response{Value: []byte("7")}
 	}})
 	node.SetState(metadata.State{Version: 6})
-	client := dialNode(t, node)
-	require.Contains(t, client.runInline("LOSSES"), "-REFUSED this node is behind")
-	require.Contains(t, client.runInline("ADMIN table.drop {}"), "-REFUSED this node is behind")
-	require.Contains(t, client.runInline("ADMIN status"), `"status"`)
+	client := respservertest.Dial(t, node)
+	require.Contains(t, client.RunInline("LOSSES"), "-REFUSED this node is behind")
+	require.Contains(t, client.RunInline("ADMIN table.drop {}"), "-REFUSED this node is behind")
+	require.Contains(t, client.RunInline("ADMIN status"), `"status"`)
 	node.SetState(metadata.State{Version: 7, Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5}}})
-	require.Contains(t, client.runInline("LOSSES"), "state lost")
+	require.Contains(t, client.RunInline("LOSSES"), "state lost")
 }

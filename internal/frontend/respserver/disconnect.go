@@ -68,7 +68,7 @@ func (s *Server) GetBlockContext(ctx context.Context) context.Context {
 	if blockContext, exists := ctx.Value(blockKey{}).(context.Context); exists {
 		return blockContext
 	}
-	return s.registry.shutdownContext
+	return s.service.GetShutdownContext()
 }
 
 // endRelayedBlocks follows the end of the input. On a socket that a predecessor feeds, that is how it shuts down.

@@ -20,22 +20,22 @@ func TestClosedConnectionIsReleasedBehindABlockedCommand(t *testing.T) {
 		longestBlock + strings.Repeat("GET t k\r\n", 200),
 	} {
 		for _, lingerSeconds := range []int{-1, 0} { // The second closes with a reset.
-			client := dialNode(t, node)
-			require.Equal(t, "PONG", client.runInline("PING\r\n"+input))
+			client := respservertest.Dial(t, node)
+			require.Equal(t, "PONG", client.RunInline("PING\r\n"+input))
 			require.NoError(t, client.Conn.(*net.TCPConn).SetLinger(lingerSeconds))
 			require.NoError(t, client.Close())
 		}
 	}
-	waitUntil(t, func() bool { return node.Server.GetStats().ConnectionCount == 0 })
+	respservertest.WaitUntil(t, func() bool { return node.RESP.CountConnections() == 0 })
 }
 
 func TestHalfClosedClientGetsTheRepliesBehindABlockedCommand(t *testing.T) {
 	t.Parallel()
-	client := dialNode(t, respservertest.Start(t, respservertest.Config{}))
-	client.sendText(longestBlock + "ADMIN status\r\nCHANGES 1:2 BLOCK 1\r\n")
+	client := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{}))
+	client.SendText(longestBlock + "ADMIN status\r\nCHANGES 1:2 BLOCK 1\r\n")
 	require.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
-	require.True(t, strings.HasPrefix(client.readReply(), "-"))
-	require.Contains(t, client.readReply(), "status")
-	require.Contains(t, client.readReply(), "next 1:2")
-	client.requireEOF()
+	require.True(t, strings.HasPrefix(client.ReadReply(), "-"))
+	require.Contains(t, client.ReadReply(), "status")
+	require.Contains(t, client.ReadReply(), "next 1:2")
+	client.RequireEOF()
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
-	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -32,7 +32,7 @@ type dispatcher struct {
 	arguments  [][]byte
 	parser     argumentParser
 	commands   commandList
-	calls      []submission
+	calls      []service.Submission
 	// hasLocalReply says that commands holds a reply that no completion will flush.
 	hasLocalReply bool
 	// isClosing says that the current command is the connection's last.
@@ -46,7 +46,7 @@ type dispatcher struct {
 // dispatchInput starts every complete command in input and returns their total size.
 func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
 	d := dispatcherPool.Get().(*dispatcher)
-	d.connection, d.readAt = c, c.server.readClock()
+	d.connection, d.readAt = c, c.service.ReadClock()
 	c.activity.readAt.Store(int64(d.readAt))
 	for size := 1; size > 0 && consumed < len(input) && err == nil; consumed += size {
 		d.waitForCapacity()
@@ -70,21 +70,21 @@ func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
 // dispatchCommand returns a size of 0 if the command at the start of input is incomplete.
 func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	c, limits := d.connection, commandLimits
-	access, accessErr := c.server.GetAccess(c.identity)
-	if accessErr != nil && c.server.GetState() != nil {
+	access, accessErr := c.service.GetAccess(c.identity)
+	if accessErr != nil && c.service.GetState() != nil {
 		// A server that has not joined reads the whole command, because its refusal must name the request ID.
 		limits = anonymousLimits
 	} else if accessErr == nil && len(input) >= pooledBufferBytes && access.GetHighestRight() < auth.Write {
 		limits = readerLimits
 	}
-	hasOutdatedLogin := c.hasOutdatedLogin()
+	hasOutdatedLogin := c.loginReview.IsOutdated(c.service, c.identity)
 	d.arguments, size, err = c.parser.Parse(input, limits, d.arguments)
 	if err != nil && limits == readerLimits {
 		size, err = d.reviewReaderLimits(&access, input, err)
 	}
 	if err != nil {
 		if hasOutdatedLogin {
-			err = errOutdatedLogin
+			err = service.ErrOutdatedLogin
 		} else if accessErr != nil {
 			err = accessErr
 		}
@@ -98,7 +98,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	c.activity.commandCount.Add(1)
 	specification := findCommand(d.arguments[0])
 	if accessErr != nil && specification.isAdmin {
-		access, accessErr = c.server.GetAdminAccess(c.identity)
+		access, accessErr = c.service.GetAdminAccess(c.identity)
 	}
 	access.Address = c.accepted.GetOwner().Address
 	if accessErr == nil {
@@ -111,7 +111,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	case err != nil:
 		d.addResult(specification, nil, err)
 	case hasOutdatedLogin && !specification.allowsAnonymous:
-		d.addReply(nil, explainRejection(d.arguments, errOutdatedLogin))
+		d.addReply(nil, explainRejection(d.arguments, service.ErrOutdatedLogin))
 		d.closeConnection()
 	case c.insideMulti && !specification.runsInsideMulti:
 		d.addReply(nil, errInsideMulti)
@@ -121,7 +121,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 		d.addReply(nil, newArityError(specification.syntax))
 	case c.hasFailedSelect && specification.usesData:
 		d.addReply(nil, errOtherDatabase)
-	case specification.hasEffect && c.inputAge.exceeds(c.server.getMaxInputAge()):
+	case specification.hasEffect && c.inputAge.exceeds(c.service.GetBackend().GetMaxInputAge()):
 		d.addReply(nil, explainRejection(d.arguments, errOldInput))
 		d.closeConnection()
 	case specification.parse != nil:
@@ -138,13 +138,13 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 
 // reviewReaderLimits parses input within commandLimits if a confirmed state gives the user a write right. denial is the
 // parser's error under readerLimits.
-func (d *dispatcher) reviewReaderLimits(access *Access, input []byte, denial error) (size int, err error) {
+func (d *dispatcher) reviewReaderLimits(access *service.Access, input []byte, denial error) (size int, err error) {
 	c := d.connection
 	if d.arguments, size, err = c.parser.Parse(input, commandLimits, d.arguments); err != nil {
 		return 0, denial
 	}
 	d.prepareToBlock()
-	return size, access.reviewDenial(c.accepted.Context, d.readAt, denial, func() error {
+	return size, access.ReviewDenial(c.accepted.Context, d.readAt, denial, func() error {
 		if access.GetHighestRight() < auth.Write {
 			return denial
 		}
@@ -155,51 +155,39 @@ func (d *dispatcher) reviewReaderLimits(access *Access, input []byte, denial err
 // closeConnection ends the connection after the reply to the current command.
 func (d *dispatcher) closeConnection() { d.isClosing = true }
 
-func (d *dispatcher) forwardCommand(access Access, specification *commandSpecification) {
-	cmd := newCommand(d.connection)
+func (d *dispatcher) forwardCommand(access service.Access, specification *commandSpecification) {
+	c := d.connection
+	cmd := newCommand(c)
 	cmd.copyArguments(d.arguments)
 	call := &cmd.call
 	call.Request.Operations = cmd.operations[:0]
-	call.Session = &d.connection.session
+	call.Session = &c.session
 	call.BufferBytes = len(cmd.storage)
-	call.Address = access.Address
 	err := d.parser.parseCall(specification, d.arguments, call)
 	if err == nil {
-		err = access.prepareRequest(&call.Request, call.IDText)
-	}
-	if hasCode(err, api.CodeNoPerm) {
-		err = d.reviewDenial(access, call, err)
+		err = access.PrepareCall(c.accepted.Context, call, &c.admission, service.Input{
+			ReadAt: d.readAt, HasWaited: !c.inputAge.arrivedAfter.IsZero(), BeforeWait: d.prepareToBlock,
+		})
 	}
 	if err != nil {
-		err = explainToResender(&call.Request, call.IDText, err)
 		cmd.recycle()
 		d.addReply(nil, err)
 		return
 	}
 	d.stampArrival(call)
-	d.admitCall(call)
-	access.server.compressCall(call, d.readAt)
 	cmd.forwarded = true
 	d.isForwarded = true
 	cmd.weight = max(minCommandWeight, specification.weight, len(cmd.storage))
 	cmd.withTTL = d.parser.hasOption("WITHTTL")
-	d.calls = append(d.calls, submission{d.connection.accepted.Context, call})
+	d.calls = append(d.calls, service.Submission{Context: c.accepted.Context, Call: call})
 	d.addCommand(cmd)
-}
-
-// reviewDenial prepares call again, in a confirmed state. The commands of one read share the confirmation.
-func (d *dispatcher) reviewDenial(access Access, call *gateway.Call, denial error) error {
-	d.prepareToBlock()
-	return access.reviewDenial(d.connection.accepted.Context, d.readAt, denial, func() error {
-		return access.prepareRequest(&call.Request, call.IDText)
-	})
 }
 
 func (d *dispatcher) addReply(reply []byte, err error) {
 	cmd := newCommand(d.connection)
 	cmd.weight = max(minCommandWeight, len(reply))
 	if err == nil && !cmd.chargeOutput(len(reply)) {
-		err = errOutputOverload
+		err = service.ErrOutputOverload
 	}
 	cmd.chargeIfBlocked(len(reply), len(d.calls) > 0)
 	cmd.setReply(err, reply)
@@ -220,7 +208,7 @@ func (d *dispatcher) publishCommands() {
 	if c.worker != nil {
 		c.worker.calls = append(c.worker.calls, d.calls...)
 	} else if len(d.calls) > 0 {
-		c.server.submitCalls(d.calls...)
+		c.service.SubmitCalls(d.calls...)
 	}
 	if d.hasLocalReply {
 		c.flushReplies()
@@ -249,7 +237,7 @@ func (d *dispatcher) waitForCapacity() {
 		c.waitForReplies(maxPipelineWeight * 3 / 4)
 	}
 	if backlog := c.socket.backlogBytes.Load(); backlog > maxBacklogBytes ||
-		(backlog > 0 && c.server.outputBytes.Load() > c.server.getOutputBudget()) {
+		(backlog > 0 && c.service.Output.IsExceeded()) {
 		d.prepareToBlock()
 		c.socket.waitForEmptyBacklog()
 	}
@@ -264,6 +252,18 @@ func (c *connection) rejectInput(cause error) error {
 }
 
 func (c *connection) needsAuthentication() bool {
-	state := c.server.GetState()
-	return state != nil && c.server.authenticator.CheckIdentity(state, c.identity) != nil
+	state := c.service.GetState()
+	return state != nil && c.service.GetAuthenticator().CheckIdentity(state, c.identity) != nil
+}
+
+// waitForOtherUser keeps a connection in order when its user changes, since each user has its own queue of held calls,
+// and in a router its own gateway.
+func (d *dispatcher) waitForOtherUser() {
+	c := d.connection
+	if c.hasForwarded && c.identity != c.forwardedIdentity {
+		d.prepareToBlock()
+		c.pipeline.waitForWeight(0)
+	}
+	c.forwardedIdentity = c.identity
+	c.hasForwarded = true
 }

@@ -38,7 +38,7 @@ func (s *Server) CloseIdleConnections(ctx context.Context) {
 // DrainClients is the part of Shutdown that concerns clients. It keeps serving the routers' links, whose requests would
 // lose their replies. It returns when no client and no HTTP request is left, or ctx ends. Shutdown follows.
 func (s *Server) DrainClients(ctx context.Context) {
-	s.registry.startShutdown()
+	s.service.StartShutdown()
 	clients := slices.DeleteFunc(s.registry.listConnections(), func(c *connection) bool { return c.isLink.Load() })
 	for _, c := range clients {
 		c.socket.stopReading()
@@ -49,41 +49,11 @@ func (s *Server) DrainClients(ctx context.Context) {
 			_, isOpen := s.registry.connections[c]
 			return !isOpen
 		})
-		isDrained := len(clients) == 0 && s.registry.requestCount == 0
 		s.registry.mutex.Unlock()
+		isDrained := len(clients) == 0 && !s.service.HasRequests()
 		if isDrained || !sleep.For(ctx, idlePollInterval) {
 			return
 		}
-	}
-}
-
-// BeginRequest has DrainClients wait for an HTTP request that has been read whole, until EndRequest. Once the shutdown
-// has started it returns a refusal instead, and the request must not run.
-func (s *Server) BeginRequest() error {
-	s.registry.mutex.Lock()
-	defer s.registry.mutex.Unlock()
-	if s.registry.shutdownContext.Err() != nil {
-		return errConnectionClosing
-	}
-	s.registry.requestCount++
-	return nil
-}
-
-// EndRequest follows a successful BeginRequest, once the reply is in the socket.
-func (s *Server) EndRequest() {
-	s.registry.mutex.Lock()
-	defer s.registry.mutex.Unlock()
-	s.registry.requestCount--
-}
-
-// NewHookContext returns the context for a feed or administrative request over HTTP. Such a request may block for
-// minutes, so the context ends when the shutdown starts, like that of a node's RESP connection.
-func (s *Server) NewHookContext(parent context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(parent)
-	stop := context.AfterFunc(s.registry.shutdownContext, cancel)
-	return ctx, func() {
-		stop()
-		cancel()
 	}
 }
 

@@ -11,24 +11,24 @@ import (
 )
 
 func TestBusyConnectionIsServedWhileIdleOnesClose(t *testing.T) {
-	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *testClient) {
+	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *respservertest.Client) {
 		busy, idle := dial(), dial()
-		require.Equal(t, "PONG", idle.runInline("PING"))
-		busy.sendText("CHANGES 0:0 BLOCK 100000\r\nPUT t k v\r\n")
-		waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+		require.Equal(t, "PONG", idle.RunInline("PING"))
+		busy.SendText("CHANGES 0:0 BLOCK 100000\r\nPUT t k v\r\n")
+		respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 1 })
 		ctx, cancel := context.WithCancel(t.Context())
 		var closing sync.WaitGroup
-		closing.Go(func() { node.Server.CloseIdleConnections(ctx) })
-		idle.requireEOF()
+		closing.Go(func() { node.RESP.CloseIdleConnections(ctx) })
+		idle.RequireEOF()
 
-		busy.sendText("PUT t k v\r\n")
-		waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 2 })
+		busy.SendText("PUT t k v\r\n")
+		respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 2 })
 		cancel()
 		closing.Wait()
-		node.Server.Shutdown(t.Context())
-		busy.readReply()
-		require.Equal(t, expectedReceipt, busy.readReply())
-		require.Equal(t, expectedReceipt, busy.readReply())
-		busy.requireEOF()
+		node.RESP.Shutdown(t.Context())
+		busy.ReadReply()
+		require.Equal(t, expectedReceipt, busy.ReadReply())
+		require.Equal(t, expectedReceipt, busy.ReadReply())
+		busy.RequireEOF()
 	})
 }

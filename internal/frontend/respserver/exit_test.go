@@ -14,7 +14,7 @@ func (p *poolModel) runProcess(connectionCount, requestCount int, exit func(*con
 		clients[index] = p.connect("first")
 	}
 	for requestIndex := range requestCount {
-		for requestIndex > 0 && clients[connectionCount-1].admission.pendingCount.Load() > 0 {
+		for requestIndex > 0 && clients[connectionCount-1].admission.CountPending() > 0 {
 			_, count := p.runLoad(modelStep, 2*modelCapacity, modelCapacity)
 			errorCount += count
 		}

@@ -27,7 +27,7 @@ func TestReplyToAFailedAttemptFollowsItByTheMaxErrorOfAnArrival(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	replies := bufio.NewReader(client)
-	access, err := node.Server.GetAccess(auth.Identity{})
+	access, err := node.Service.GetAccess(auth.Identity{})
 	require.NoError(t, err)
 	for range 5 {
 		_, err = client.Write([]byte("PUT t k v ID r\r\n"))
@@ -55,7 +55,7 @@ func TestAbortedOutcomeFollowsTheAbortByTheMaxErrorOfAnArrival(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	replies := bufio.NewReader(client)
-	access, err := node.Server.GetAccess(auth.Identity{})
+	access, err := node.Service.GetAccess(auth.Identity{})
 	require.NoError(t, err)
 	for range 5 {
 		_, err = client.Write([]byte("OUTCOME r\r\nPING\r\n"))

@@ -4,14 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tervola/quorate/internal/flow/fairshare"
-	"github.com/tervola/quorate/internal/frontend/clientlistener"
 )
 
 func TestRepliesBehindAnUnansweredCommandAreNoCongestion(t *testing.T) {
-	c := &connection{server: new(Server), accepted: new(clientlistener.Conn)}
-	c.outputHold.Pool = &fairshare.Pool{Limit: outputBudgetBytes}
+	c := newServerModel(t).connect("first").connection
 	first, second := newCommand(c), newCommand(c)
 	first.next = second
 	c.pipeline.pushCommands(commandList{first: first, last: second})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 )
 
@@ -14,15 +15,6 @@ var (
 	operationNames = [...]string{api.OpPut: "PUT", api.OpDelete: "DELETE", api.OpAdd: "ADD", api.OpCheck: "CHECK"}
 	conditionNames = [...]string{api.IfAbsent: "IFABSENT", api.IfVersion: "IFVERSION", api.IfExists: "IFEXISTS"}
 )
-
-// ConvertSince returns the Request.Since for a position that a client gave. The zero value of that field means
-// no bound, but a client's 0:0 precedes every entry, as any position of epoch 0 does.
-func ConvertSince(position api.Position) api.Position {
-	if position == (api.Position{}) {
-		return api.Position{Index: 1}
-	}
-	return position
-}
 
 func parseSingleWrite(p *argumentParser, call *gateway.Call) {
 	operation := appendOperation(p, p.commandName, &call.Request)
@@ -128,7 +120,7 @@ func acceptScope(p *argumentParser, request *api.Request) bool {
 
 func acceptSince(p *argumentParser, request *api.Request) bool {
 	if p.acceptOption("SINCE") {
-		request.Since = ConvertSince(p.readPosition("SINCE"))
+		request.Since = service.ConvertSince(p.readPosition("SINCE"))
 		return true
 	}
 	return false

@@ -19,23 +19,23 @@ func TestTransientFailureOfHelloLeavesNoConnectionInRESP2(t *testing.T) {
 		if before != nil {
 			node.SetState(*before)
 		}
-		fallback, repeating := dialNode(t, node), dialNode(t, node)
-		require.Regexp(t, "^-", fallback.runInline("HELLO 3 AUTH default secret"), name)
-		require.Regexp(t, "^-", repeating.runInline("HELLO 3 AUTH default secret"), name)
+		fallback, repeating := respservertest.Dial(t, node), respservertest.Dial(t, node)
+		require.Regexp(t, "^-", fallback.RunInline("HELLO 3 AUTH default secret"), name)
+		require.Regexp(t, "^-", repeating.RunInline("HELLO 3 AUTH default secret"), name)
 		node.SetState(metadata.State{Users: []metadata.User{app, other}})
 
-		fallback.sendText("AUTH secret\r\nPUT t k v\r\n")
-		fallback.requireEOF()
-		require.Contains(t, repeating.runInline("HELLO 3 AUTH default secret"), "proto :3", name)
-		require.Equal(t, "OK", repeating.runInline("AUTH secret"), name)
+		fallback.SendText("AUTH secret\r\nPUT t k v\r\n")
+		fallback.RequireEOF()
+		require.Contains(t, repeating.RunInline("HELLO 3 AUTH default secret"), "proto :3", name)
+		require.Equal(t, "OK", repeating.RunInline("AUTH secret"), name)
 	}
 }
 
 func TestWrongPasswordInHelloCanBeCorrectedWithAuth(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{})
 	node.SetState(metadata.State{Users: []metadata.User{newUser(t, "app", map[string]string{"*": "admin"})}})
-	client := dialNode(t, node)
-	require.Contains(t, client.runInline("HELLO 3 AUTH app wrong"), "-NOAUTH invalid")
-	require.Contains(t, client.runInline("AUTH app wrong"), "-NOAUTH invalid")
-	require.Equal(t, "OK", client.runInline("AUTH app secret"))
+	client := respservertest.Dial(t, node)
+	require.Contains(t, client.RunInline("HELLO 3 AUTH app wrong"), "-NOAUTH invalid")
+	require.Contains(t, client.RunInline("AUTH app wrong"), "-NOAUTH invalid")
+	require.Equal(t, "OK", client.RunInline("AUTH app secret"))
 }

@@ -1,8 +1,6 @@
 package respserver
 
 import (
-	"bytes"
-	"context"
 	"io"
 	"strings"
 	"testing"
@@ -12,12 +10,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/overload"
-	"github.com/tervola/quorate/internal/frontend/clientlistener"
-	"github.com/tervola/quorate/internal/gateway"
-	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/host/hosttest"
-	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/metadata/auth"
+	"github.com/tervola/quorate/internal/frontend/service"
 )
 
 const (
@@ -25,84 +18,6 @@ const (
 	// modelCapacity and modelLoad are in requests per step.
 	modelCapacity, modelLoad = 24, 17
 )
-
-// stalledForwarder is a queueForwarder whose leader can stall.
-type stalledForwarder struct {
-	queueForwarder
-	isStalled bool
-	contact   api.Position
-}
-
-func (f *stalledForwarder) GetContact() api.Position { return f.contact }
-
-func (f *stalledForwarder) GetStats() gateway.Stats {
-	return gateway.Stats{Upstream: overload.Upstream{IsStalled: f.isStalled}}
-}
-
-// serverModel drives a Server on a mock clock, in front of a FIFO cluster.
-type serverModel struct {
-	*Server
-	t       *testing.T
-	loop    *hosttest.Host
-	cluster *stalledForwarder
-}
-
-type modelClient struct {
-	*connection
-	replies bytes.Buffer
-	sentAt  host.Time
-}
-
-func newServerModel(t *testing.T) *serverModel {
-	m := &serverModel{t: t, loop: hosttest.New()}
-	m.Server = New(Config{Host: m.loop, Post: func(call func()) { call() }})
-	m.arrivalMonitor.IsManual = true
-	rights := map[string]string{"*": "write"}
-	users := []metadata.User{{Name: "first", Rights: rights}, {Name: "second", Rights: rights}}
-	m.state.Store(&metadata.State{Users: users})
-	m.cluster = &stalledForwarder{queueForwarder: queueForwarder{Forwarder: m.forwarder}}
-	m.forwarder = m.cluster
-	return m
-}
-
-func (m *serverModel) connect(user string) *modelClient {
-	client := &modelClient{}
-	// The connection stays charged to the anonymous user, since it has no listener.
-	accepted := &clientlistener.Conn{Context: context.Background()}
-	client.connection = &connection{server: m.Server, accepted: accepted, stream: &client.replies}
-	client.connectionMode = newConnectionMode()
-	client.outputHold.Pool = &m.outputPool
-	client.identity = auth.Identity{Name: user}
-	return client
-}
-
-func (m *serverModel) sendCommand(client *modelClient, line string) {
-	d := dispatcher{connection: client.connection, readAt: m.loop.Time, arguments: bytes.Fields([]byte(line))}
-	access, err := m.GetAccess(client.identity)
-	require.NoError(m.t, err)
-	d.forwardCommand(access, findCommand(d.arguments[0]))
-	d.publishCommands()
-	client.classifyRead(true)
-	client.sentAt = m.loop.Time
-}
-
-// advanceServer flushes on the calling goroutine, so that every reply has been written when it returns.
-func (m *serverModel) advanceServer() {
-	m.flushList.flushInline()
-	m.advanceOverload()
-	calls := m.inbox
-	m.inbox = nil
-	m.startCalls(calls)
-	m.flushList.flushInline()
-}
-
-func (l *flushList) flushInline() {
-	for _, c := range l.connections {
-		c.listedForFlush = false
-		c.flushReplies()
-	}
-	*l = flushList{}
-}
 
 // poolModel is a connection pool: after a timeout it closes the connection, and resends on a new one.
 type poolModel struct {
@@ -174,7 +89,7 @@ func TestPoolsRecoverFromOverload(t *testing.T) {
 			successCount, errorCount := p.runLoad(time.Second, modelLoad, modelCapacity)
 			require.Equal(t, 100*modelLoad, successCount, "%s, %v", name, timeout)
 			require.Zero(t, errorCount)
-			require.Zero(t, p.GetStats().Backlog-modelLoad)
+			require.Zero(t, p.service.GetStats().Backlog-modelLoad)
 		}
 	}
 }
@@ -204,7 +119,7 @@ func TestBacklogOfOneUserHoldsNoCallOfAnother(t *testing.T) {
 	for range 100 {
 		m.sendCommand(second, "PUT t k v")
 	}
-	require.False(t, second.mustPause())
+	require.False(t, second.admission.MustPause())
 	m.cluster.calls = nil
 	m.advanceServer()
 	require.Len(t, m.cluster.calls, 100)
@@ -212,17 +127,17 @@ func TestBacklogOfOneUserHoldsNoCallOfAnother(t *testing.T) {
 
 func TestRefusedReplyHoldsBackItsConnectionsReads(t *testing.T) {
 	m := newServerModel(t)
-	m.outputPool.Limit = largeReplyBytes
+	m.service.Output.Pool.Limit = service.LargeReplyBytes
 	client := m.connect("first")
 	m.sendCommand(client, "GET t k")
 	m.advanceServer()
 	call := m.cluster.calls[0]
-	call.Response = api.Response{Kind: api.KindGet, Found: true, Value: make([]byte, 2*largeReplyBytes)}
+	call.Response = api.Response{Kind: api.KindGet, Found: true, Value: make([]byte, 2*service.LargeReplyBytes)}
 	call.Done(call)
 	m.advanceServer()
 	require.Contains(t, client.replies.String(), "-REFUSED overload")
 	require.True(t, client.IsCongested())
-	m.loop.Time += minOutputAge
+	m.loop.Time += service.MinOutputAge
 	require.False(t, client.IsCongested())
 }
 
@@ -247,16 +162,15 @@ func TestStaleReadPassesNoHeldCallOfItsConnection(t *testing.T) {
 func TestCallWithoutASessionCanBeHeld(t *testing.T) {
 	m := newServerModel(t)
 	for range 5000 {
-		m.sendCommand(m.connect("first"), "GET t k")
-	}
-	for _, next := range m.inbox {
-		next.call.Session = nil
+		client := m.connect("first")
+		m.sendCommand(client, "GET t k")
+		client.pipeline.commands.first.call.Session = nil
 	}
 	m.advanceServer()
 	require.Less(t, len(m.cluster.calls), 5000)
 	m.loop.Time += 2 * overload.MaxAge
 	m.advanceServer()
-	require.EqualValues(t, len(m.cluster.calls), m.overload.GetBacklog())
+	require.EqualValues(t, len(m.cluster.calls), m.service.GetStats().Backlog)
 }
 
 func TestHeldCallKeepsTheContactOfItsArrival(t *testing.T) {
@@ -272,6 +186,6 @@ func TestHeldCallKeepsTheContactOfItsArrival(t *testing.T) {
 	m.cluster.answerCalls(len(m.cluster.calls))
 	m.advanceServer()
 	held := m.cluster.calls[0]
-	m.cluster.Forwarder.Submit(held)
+	m.cluster.Backend.Submit(held)
 	require.Equal(t, arrivalContact, held.Request.Contact)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend/arrival"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 )
 
@@ -35,19 +36,9 @@ func (c *connection) noteBlock() {
 	}
 	// A router has a recent contact only once a user has logged in.
 	if a.contact == (api.Position{}) && !c.needsAuthentication() {
-		a.contact = c.server.readContact()
+		a.contact = c.service.GetBackend().GetPublishedContact()
 		a.markContact = a.contact
 	}
-}
-
-// readContact is Forwarder.GetContact for any goroutine.
-func (s *Server) readContact() api.Position {
-	if s.config.Upstream != nil {
-		return s.config.Upstream.GetContact()
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.publishedStats.Contact
 }
 
 // stampArrival makes the age of call run from the time at which its input may have arrived. Only a client's ID can
@@ -55,14 +46,14 @@ func (s *Server) readContact() api.Position {
 func (d *dispatcher) stampArrival(call *gateway.Call) {
 	a := &d.connection.inputAge
 	call.ArrivedAt = d.readAt
-	if !hasClientID(call) {
+	if !service.HasClientID(call) {
 		return
 	}
 	d.stampSocketWait(call)
 	if a.arrivedAfter.IsZero() {
 		return
 	}
-	call.ArrivedAt = min(call.ArrivedAt, max(d.connection.server.readClock()-time.Since(a.arrivedAfter), 1))
+	call.ArrivedAt = min(call.ArrivedAt, max(d.connection.service.ReadClock()-time.Since(a.arrivedAfter), 1))
 	if a.contact != (api.Position{}) && call.Request.Since == (api.Position{}) {
 		call.SetArrivalContact(a.contact)
 	}
@@ -107,7 +98,7 @@ func (a *inputAge) advanceMark(s *socket) {
 	}
 	*a = inputAge{
 		arrivedAfter: a.markTime, markTime: now, markOffset: s.readBytes + int64(unreadBytes),
-		contact: a.markContact, markContact: s.connection.server.readContact(),
+		contact: a.markContact, markContact: s.connection.service.GetBackend().GetPublishedContact(),
 	}
 }
 

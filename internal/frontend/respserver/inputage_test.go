@@ -24,26 +24,26 @@ func TestWriteThatWaitedUnreadDoesNotRun(t *testing.T) {
 		"PUT t k v ID r": "^-UNKNOWN id=r this attempt had no effect", padding + "PUT t k v ID r": "^-UNKNOWN id=r ",
 		"PUT t k v": "^-REFUSED the command waited", "ADMIN table.drop {}": "^-REFUSED the command waited",
 	} {
-		client := dialNode(t, node)
-		client.sendText(blockingCommands + "PING\r\n" + input + "\r\nPUT t k v\r\n")
+		client := respservertest.Dial(t, node)
+		client.SendText(blockingCommands + "PING\r\n" + input + "\r\nPUT t k v\r\n")
 		for range 4 {
-			require.Contains(t, client.readReply(), "changes")
+			require.Contains(t, client.ReadReply(), "changes")
 		}
-		require.Equal(t, "PONG", client.readReply())
-		require.Regexp(t, expected, client.readReply())
-		client.requireEOF()
+		require.Equal(t, "PONG", client.ReadReply())
+		require.Regexp(t, expected, client.ReadReply())
+		client.RequireEOF()
 	}
-	require.Zero(t, node.Server.GetStats().SuccessCount)
+	require.Zero(t, node.Service.GetStats().SuccessCount)
 }
 
 func TestBackpressureDoesNotAgeLaterInput(t *testing.T) {
-	client := dialNode(t, respservertest.Start(t, respservertest.Config{MaxInputAge: time.Millisecond}))
-	client.sendText(blockingCommands + "PING\r\n")
+	client := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{MaxInputAge: time.Millisecond}))
+	client.SendText(blockingCommands + "PING\r\n")
 	for range 5 {
-		require.NotRegexp(t, "^-", client.readReply())
+		require.NotRegexp(t, "^-", client.ReadReply())
 	}
-	require.Equal(t, "PONG", client.runInline("PING"))
-	require.Equal(t, expectedReceipt, client.runInline("PUT t k v"))
+	require.Equal(t, "PONG", client.RunInline("PING"))
+	require.Equal(t, expectedReceipt, client.RunInline("PUT t k v"))
 }
 
 func TestWriteThatWaitedInsideTLSDoesNotRun(t *testing.T) {
@@ -53,31 +53,31 @@ func TestWriteThatWaitedInsideTLSDoesNotRun(t *testing.T) {
 	clientConfig.RootCAs.AddCert(certificateSource.Certificate())
 	clientConfig.DynamicRecordSizingDisabled = true
 	node := respservertest.Start(t, respservertest.Config{MaxInputAge: 200 * time.Millisecond, TLS: certificateSource.TLS})
-	client := newTestClient(t, tls.Client(dialNode(t, node).Conn, clientConfig))
+	client := respservertest.NewClient(t, tls.Client(respservertest.Dial(t, node).Conn, clientConfig))
 	// TLS reads whole records, of which each read of the connection takes only a part.
-	padding := strings.Repeat("\r\n", node.Server.UseRouterBuffers()*7/4)
-	client.sendText(blockingCommands + "PING\r\n" + padding + "PUT t k v ID r\r\n")
+	padding := strings.Repeat("\r\n", node.RESP.UseRouterBuffers()*7/4)
+	client.SendText(blockingCommands + "PING\r\n" + padding + "PUT t k v ID r\r\n")
 	for range 5 {
-		require.NotRegexp(t, "^-", client.readReply())
+		require.NotRegexp(t, "^-", client.ReadReply())
 	}
-	require.Regexp(t, "^-UNKNOWN id=r ", client.readReply())
+	require.Regexp(t, "^-UNKNOWN id=r ", client.ReadReply())
 }
 
 func TestPipelineThatFillsTheBufferDoesNotAgeLaterInput(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{MaxInputAge: time.Millisecond})
-	client, commands := dialNode(t, node), blockingCommands+"PING\r\n"
-	client.sendText(strings.Repeat("\r\n", (node.Server.UseRouterBuffers()-len(commands))/2) + commands)
+	client, commands := respservertest.Dial(t, node), blockingCommands+"PING\r\n"
+	client.SendText(strings.Repeat("\r\n", (node.RESP.UseRouterBuffers()-len(commands))/2) + commands)
 	for range 5 {
-		require.NotRegexp(t, "^-", client.readReply())
+		require.NotRegexp(t, "^-", client.ReadReply())
 	}
 	time.Sleep(100 * time.Millisecond)
-	require.Equal(t, expectedReceipt, client.runInline("PUT t k v"))
+	require.Equal(t, expectedReceipt, client.RunInline("PUT t k v"))
 }
 
 func TestDiscardDropsCommandsThatWereReadButNotSubmitted(t *testing.T) {
-	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *testClient) {
+	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *respservertest.Client) {
 		client := dial()
-		require.Equal(t, "PONG", client.runInline("PING"))
+		require.Equal(t, "PONG", client.RunInline("PING"))
 		isStalled, resume := make(chan struct{}), make(chan struct{})
 		node.Loop.Post(func() {
 			close(isStalled)
@@ -86,10 +86,10 @@ func TestDiscardDropsCommandsThatWereReadButNotSubmitted(t *testing.T) {
 		})
 		<-isStalled
 		// The reply to PING shows that the reader has passed the first write on.
-		require.Equal(t, "PONG", client.runInline("PING\r\nPUT t k v\r\n"+blockingCommands+"PUT t k v"))
+		require.Equal(t, "PONG", client.RunInline("PING\r\nPUT t k v\r\n"+blockingCommands+"PUT t k v"))
 		close(resume)
 		_, _ = io.Copy(io.Discard, client)
-		waitUntil(t, func() bool { return node.Server.GetStats().ConnectionCount == 0 })
-		require.Zero(t, node.Server.GetStats().SuccessCount)
+		respservertest.WaitUntil(t, func() bool { return node.RESP.CountConnections() == 0 })
+		require.Zero(t, node.Service.GetStats().SuccessCount)
 	})
 }

@@ -16,7 +16,7 @@ import (
 func TestDiscardedInputIsPaced(t *testing.T) {
 	const bytesPerSecond, socketBufferBytes = 32 << 20, 16 << 20
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	client := dialNode(t, respservertest.Start(t, respservertest.Config{}))
+	client := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{}))
 	chunk, start, sentBytes := []byte(strings.Repeat("*", 1<<20)), time.Now(), 0
 	for err := error(nil); err == nil && time.Since(start) < time.Second; sentBytes += len(chunk) {
 		_, err = client.Write(chunk)
@@ -28,8 +28,8 @@ func TestDiscardedInputIsPaced(t *testing.T) {
 func TestLocalCommandsArePaced(t *testing.T) {
 	const commandCount, commandsPerSecond = 200_000, 128 << 10
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	client, start := dialNode(t, respservertest.Start(t, respservertest.Config{})), time.Now()
-	client.sendText(strings.Repeat("PING\r\n", commandCount))
+	client, start := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{})), time.Now()
+	client.SendText(strings.Repeat("PING\r\n", commandCount))
 	_, err := io.CopyN(io.Discard, client.Conn, int64(commandCount*len("+PONG\r\n")))
 	require.NoError(t, err)
 	require.Greater(t, time.Since(start), commandCount*time.Second/commandsPerSecond*3/4)

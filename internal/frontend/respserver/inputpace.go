@@ -2,10 +2,10 @@ package respserver
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/service"
 )
 
 // The commit path slows the large commands that reach it. One that is refused, or never completed, meets no such limit,
@@ -13,9 +13,6 @@ import (
 // so is the input that a closing connection discards.
 
 const (
-	// bulkBytesPerCoreSecond is each user's pace for large commands, and for large pages that wait for each other. It
-	// takes about a tenth of a router's cores.
-	bulkBytesPerCoreSecond = 32 << 20
 	// A user's slots let a single command be read without a pause.
 	inputSlotCount, userInputSlotCount = 16, 4
 	minPacedInputBytes                 = 128 << 10
@@ -24,8 +21,8 @@ const (
 // inputQueues lets the commands that have a grown buffer finish before many others get one. Commands that all grew in
 // turn would fill the input budget before any was complete, and then replace each other.
 type inputQueues struct {
-	// A slot of paced is held for the getSlotTime of the input. The one slot that a user has of starting is held by a
-	// command that waits in paced for the first time.
+	// A slot of paced is held for the service.GetSlotTime of the input. The one slot that a user has of starting is
+	// held by a command that waits in paced for the first time.
 	paced, starting *fairshare.UserQueue
 	// local is as paced, for the commands that a reader answers itself.
 	local *fairshare.UserQueue
@@ -37,12 +34,6 @@ func newInputQueues() inputQueues {
 		local:    fairshare.NewUserQueue(inputSlotCount, userInputSlotCount),
 		starting: fairshare.NewUserQueue(inputSlotCount, 1),
 	}
-}
-
-// getSlotTime returns how long byteCount bytes occupy one of a user's slotCount slots, at bulkBytesPerCoreSecond.
-func getSlotTime(byteCount, slotCount int) time.Duration {
-	bytesPerSecond := bulkBytesPerCoreSecond * runtime.GOMAXPROCS(0)
-	return time.Duration(byteCount*slotCount) * time.Second / time.Duration(bytesPerSecond)
 }
 
 // inputPacer belongs to a connection's reader.
@@ -71,7 +62,7 @@ func (p *inputPacer) waitForSlot(ctx context.Context, c *connection) error {
 		release()
 		return nil
 	}
-	time.AfterFunc(getSlotTime(p.unpacedBytes, userInputSlotCount), release)
+	time.AfterFunc(service.GetSlotTime(p.unpacedBytes, userInputSlotCount), release)
 	p.unpacedBytes = 0
 	return nil
 }

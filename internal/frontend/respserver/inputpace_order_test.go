@@ -7,21 +7,19 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/tervola/quorate/internal/frontend/clientlistener"
 )
 
 func TestFewLargeCommandsHaveAGrownBufferAtOnce(t *testing.T) {
 	const connectionCount, readCount, maxGrownCount = 200, 8, 3 * 8
 	for _, prepaidBytes := range []int{0, readCount * minPacedInputBytes} {
 		synctest.Test(t, func(t *testing.T) {
-			server := &Server{inputQueues: newInputQueues()}
+			m := newServerModel(t)
 			var readers sync.WaitGroup
 			var grownCount atomic.Int64
 			for range connectionCount {
 				readers.Go(func() {
 					var pacer inputPacer
-					c := &connection{server: server, accepted: &clientlistener.Conn{Context: t.Context()}}
+					c := m.connect("first").connection
 					assert.NoError(t, pacer.paceGrowth(c, prepaidBytes, true))
 					assert.LessOrEqual(t, grownCount.Add(1), int64(maxGrownCount))
 					for range readCount {

@@ -15,10 +15,10 @@ import (
 func TestRefusedLargeCommandsArePaced(t *testing.T) {
 	const commandCount, bytesPerSecond = 48, 32 << 20
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	client := dialNode(t, respservertest.Start(t, respservertest.Config{}))
+	client := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{}))
 	argument, start := strings.Repeat("x", 1<<20), time.Now()
 	for range commandCount {
-		require.Contains(t, client.runCommand("UNKNOWN", argument), "unknown command")
+		require.Contains(t, client.RunCommand("UNKNOWN", argument), "unknown command")
 	}
 	require.Greater(t, time.Since(start), time.Duration(commandCount*len(argument))*time.Second/bytesPerSecond/2)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // startWithUsers returns a node, and a function that connects as "heavy", "light" or "powerless".
-func startWithUsers(t *testing.T, config respservertest.Config) (*respservertest.Node, func(user string) *testClient) {
+func startWithUsers(t *testing.T, config respservertest.Config) (*respservertest.Node, func(user string) *respservertest.Client) {
 	node := respservertest.Start(t, config)
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
@@ -23,9 +23,9 @@ func startWithUsers(t *testing.T, config respservertest.Config) (*respservertest
 		{Name: "heavy", PasswordHash: hash, Rights: rights}, {Name: "light", PasswordHash: hash, Rights: rights},
 		{Name: "powerless", PasswordHash: hash},
 	}})
-	return node, func(user string) *testClient {
-		client := dialNode(t, node)
-		require.Equal(t, "OK", client.runCommand("AUTH", user, "secret"))
+	return node, func(user string) *respservertest.Client {
+		client := respservertest.Dial(t, node)
+		require.Equal(t, "OK", client.RunCommand("AUTH", user, "secret"))
 		return client
 	}
 }
@@ -35,44 +35,44 @@ func TestOnlyTheUserWithMostConnectionsIsRefused(t *testing.T) {
 	node, connect := startWithUsers(t, respservertest.Config{DescriptorCount: descriptorCount})
 	connectionCount := 0
 	for {
-		client := dialNode(t, node)
-		if reply := client.runInline("AUTH heavy secret"); reply != "OK" {
+		client := respservertest.Dial(t, node)
+		if reply := client.RunInline("AUTH heavy secret"); reply != "OK" {
 			require.Contains(t, reply, "-ERR max number of clients reached")
-			client.requireEOF()
+			client.RequireEOF()
 			break
 		}
 		connectionCount++
 		require.Less(t, connectionCount, descriptorCount)
 	}
 	require.Greater(t, connectionCount, descriptorCount/2)
-	var others []*testClient
+	var others []*respservertest.Client
 	for range connectionCount / 2 {
 		others = append(others, connect("light"))
 	}
-	require.Contains(t, dialNode(t, node).runInline("AUTH heavy secret"), "-ERR max number of clients reached")
+	require.Contains(t, respservertest.Dial(t, node).RunInline("AUTH heavy secret"), "-ERR max number of clients reached")
 	for _, client := range others {
-		require.Equal(t, "PONG", client.runInline("PING"))
+		require.Equal(t, "PONG", client.RunInline("PING"))
 	}
-	require.EqualValues(t, 2, node.Server.GetStats().RejectedConnectionCount)
+	require.EqualValues(t, 2, node.Service.GetStats().RejectedConnectionCount)
 }
 
 func TestConnectionsWithoutCredentialsAreReplaced(t *testing.T) {
 	const descriptorCount = 100
 	node, connect := startWithUsers(t, respservertest.Config{DescriptorCount: descriptorCount})
-	established, oldest := connect("light"), dialNode(t, node)
+	established, oldest := connect("light"), respservertest.Dial(t, node)
 	for i := range 3 * descriptorCount {
-		dialNode(t, node).sendText([]string{"", "PING\r\n", "*2\r\n"}[i%3])
+		respservertest.Dial(t, node).SendText([]string{"", "PING\r\n", "*2\r\n"}[i%3])
 	}
-	require.Equal(t, "PONG", connect("light").runInline("PING"))
-	require.Equal(t, "PONG", established.runInline("PING"))
-	oldest.requireEOF()
-	require.LessOrEqual(t, node.Server.GetStats().ConnectionCount, descriptorCount)
+	require.Equal(t, "PONG", connect("light").RunInline("PING"))
+	require.Equal(t, "PONG", established.RunInline("PING"))
+	oldest.RequireEOF()
+	require.LessOrEqual(t, node.RESP.CountConnections(), descriptorCount)
 }
 
 func TestIncompleteCommandsGiveWayToCompleteOnes(t *testing.T) {
 	_, connect := startWithUsers(t, respservertest.Config{})
 	incomplete := []byte("*2\r\n$4\r\nECHO\r\n$9000000\r\n" + strings.Repeat("m", 4<<20))
-	var stalled []*testClient
+	var stalled []*respservertest.Client
 	for range 80 {
 		client := connect("heavy")
 		_, _ = client.Write(incomplete) // The node may have refused it already.
@@ -80,10 +80,10 @@ func TestIncompleteCommandsGiveWayToCompleteOnes(t *testing.T) {
 	}
 	value := strings.Repeat("v", api.MaxValueBytes)
 	for _, user := range []string{"light", "heavy"} {
-		require.Equal(t, expectedReceipt, connect(user).runCommand("PUT", "t", "k", value))
+		require.Equal(t, expectedReceipt, connect(user).RunCommand("PUT", "t", "k", value))
 	}
 	// On a loaded machine the connection closes before its reader has said why.
-	if reply, err := stalled[0].reader.ReadValue(); err == nil {
+	if reply, err := stalled[0].Reader.ReadValue(); err == nil {
 		require.Contains(t, reply.GetText(), "REFUSED overload")
 	} else {
 		require.Regexp(t, "EOF|reset", err)
@@ -97,22 +97,22 @@ func TestRepliesBehindABlockedCommandGiveWayToOtherUsers(t *testing.T) {
 	}})
 	const connectionCount, readCount = 7, 80
 	for range connectionCount {
-		connect("heavy").sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\n" + strings.Repeat("GET t k\r\n", readCount))
+		connect("heavy").SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\n" + strings.Repeat("GET t k\r\n", readCount))
 	}
-	waitUntil(t, func() bool {
-		stats := node.Server.GetStats()
+	respservertest.WaitUntil(t, func() bool {
+		stats := node.Service.GetStats()
 		return stats.SuccessCount+stats.ErrorCounts[api.CodeRefused] >= 512
 	})
-	require.Greater(t, len(connect("light").runInline("GET t k")), api.MaxValueBytes)
-	waitUntil(t, func() bool { return node.Server.GetStats().OutputBytes <= 512<<20 })
+	require.Greater(t, len(connect("light").RunInline("GET t k")), api.MaxValueBytes)
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().OutputBytes <= 512<<20 })
 }
 
 func TestArgumentsAreBoundedByTheUsersRights(t *testing.T) {
 	_, connect := startWithUsers(t, respservertest.Config{})
-	reply := connect("heavy").runCommand("ADMIN", "user.create", strings.Repeat(" ", 40_000))
+	reply := connect("heavy").RunCommand("ADMIN", "user.create", strings.Repeat(" ", 40_000))
 	require.Equal(t, fmt.Sprintf("-ERR ADMIN argument has 40000 bytes; the limit for this user is %d", 32<<10), reply)
 	unprivileged := connect("powerless")
-	require.Contains(t, unprivileged.runCommand("PUT", "t", "k", strings.Repeat("v", api.MaxValueBytes)), "-NOPERM")
-	unprivileged.sendText("*2\r\n$4\r\nECHO\r\n$8000000\r\n" + strings.Repeat("m", 400<<10))
-	require.Contains(t, unprivileged.readReply(), "exceeds the limit of 2097152 bytes")
+	require.Contains(t, unprivileged.RunCommand("PUT", "t", "k", strings.Repeat("v", api.MaxValueBytes)), "-NOPERM")
+	unprivileged.SendText("*2\r\n$4\r\nECHO\r\n$8000000\r\n" + strings.Repeat("m", 400<<10))
+	require.Contains(t, unprivileged.ReadReply(), "exceeds the limit of 2097152 bytes")
 }

@@ -14,25 +14,15 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 )
 
 const acceptBackoff = 20 * time.Millisecond
 
-// errTooManyClients starts with the text that stock clients recognize.
-var errTooManyClients = errors.New(api.ConnectionLimitText + ": this user or address holds its share of connections")
-
 // registry tracks the open connections.
 type registry struct {
-	// shutdownContext ends when Shutdown starts.
-	shutdownContext context.Context
-	startShutdown   context.CancelFunc
-	// abortContext ends when Shutdown drops the remaining replies.
-	abortContext context.Context
-	abortCalls   context.CancelFunc
-	handshakes   *fairshare.Handshakes
+	handshakes *fairshare.Handshakes
 	// export is nil until ExportConnections.
 	export atomic.Pointer[ExportFunc]
 	// exportingCount counts the calls of export that have not returned.
@@ -40,25 +30,19 @@ type registry struct {
 	// startGroup counts the connections that have been accepted, but not yet added.
 	startGroup sync.WaitGroup
 
-	mutex         sync.Mutex
-	connections   map[*connection]struct{}
-	rejectedCount uint64
-	openGroup     sync.WaitGroup
-	// requestCount counts the HTTP requests between BeginRequest and EndRequest.
-	requestCount int
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	openGroup   sync.WaitGroup
 }
 
 func newRegistry() *registry {
-	r := &registry{connections: map[*connection]struct{}{}, handshakes: fairshare.NewHandshakes()}
-	r.shutdownContext, r.startShutdown = context.WithCancel(context.Background())
-	r.abortContext, r.abortCalls = context.WithCancel(context.Background())
-	return r
+	return &registry{connections: map[*connection]struct{}{}, handshakes: fairshare.NewHandshakes()}
 }
 
 func (r *registry) addConnection(c *connection) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.shutdownContext.Err() != nil && r.export.Load() == nil {
+	if c.service.GetShutdownContext().Err() != nil && r.export.Load() == nil {
 		return false
 	}
 	r.connections[c] = struct{}{}
@@ -73,24 +57,13 @@ func (r *registry) removeConnection(c *connection) {
 	r.openGroup.Done()
 }
 
-// IdentifyConnection charges a connection to the user of its request. After an error, close the connection.
-func (s *Server) IdentifyConnection(accepted *clientlistener.Conn, user string) error {
-	if accepted.Identify(user) {
-		return nil
-	}
-	s.registry.mutex.Lock()
-	defer s.registry.mutex.Unlock()
-	s.registry.rejectedCount++
-	return errTooManyClients
-}
-
 // identifyConnection does nothing while the user stays the same. After an error the connection closes.
 func (d *dispatcher) identifyConnection() error {
 	c := d.connection
 	if c.isIdentified && c.accepted.GetOwner().User == c.identity.Name {
 		return nil
 	}
-	err := c.server.IdentifyConnection(c.accepted, c.identity.Name)
+	err := c.service.IdentifyConnection(c.accepted, c.identity.Name)
 	c.isIdentified = err == nil
 	if err != nil {
 		d.closeConnection()
@@ -104,16 +77,10 @@ func (r *registry) listConnections() []*connection {
 	return slices.Collect(maps.Keys(r.connections))
 }
 
-func (r *registry) getCounts() (openCount int, rejectedCount uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return len(r.connections), r.rejectedCount
-}
-
 // Serve accepts connections of type *clientlistener.Conn, with TLS unless tlsConfig is nil. It returns nil once
 // listener is closed, which Shutdown does. It outlasts temporary errors, such as the open file limit.
 func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
-	defer context.AfterFunc(s.registry.shutdownContext, func() { _ = listener.Close() })()
+	defer context.AfterFunc(s.service.GetShutdownContext(), func() { _ = listener.Close() })()
 	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		accepted, err := listener.Accept()
@@ -121,7 +88,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 			return nil
 		}
 		if err != nil {
-			logLimiter.Do(func() { s.logger.Warn("cannot accept client connections; retrying", "error", err) })
+			logLimiter.Do(func() { s.service.GetLogger().Warn("cannot accept client connections; retrying", "error", err) })
 			time.Sleep(acceptBackoff)
 			continue
 		}
@@ -166,7 +133,7 @@ func (s *Server) startConnection(handshakeContext context.Context, tcp *clientli
 // Shutdown stops accepting and reading, answers the commands that were already read, and closes every
 // connection. The loop must keep running meanwhile. When ctx ends, the remaining replies are dropped.
 func (s *Server) Shutdown(ctx context.Context) {
-	s.registry.startShutdown()
+	s.service.StartShutdown()
 	for _, c := range s.registry.listConnections() {
 		c.socket.stopReading()
 	}
@@ -176,12 +143,12 @@ func (s *Server) Shutdown(ctx context.Context) {
 // endConnections waits for the connections whose readers have been stopped or interrupted.
 func (s *Server) endConnections(ctx context.Context) {
 	r := s.registry
-	r.startShutdown()
+	s.service.StartShutdown()
 	defer context.AfterFunc(ctx, func() {
 		for _, c := range r.listConnections() {
 			c.abort()
 		}
-		r.abortCalls()
+		s.service.AbortCalls()
 	})()
 	if r.export.Load() != nil {
 		r.startGroup.Wait()

@@ -1,6 +1,10 @@
 package respserver
 
-import "time"
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/frontend/service"
+)
 
 // A forwarded command makes its reader wait, for the gateway's next batch or for room in the pipeline. One that the
 // reader answers itself, such as PING or an error, does not. Thousands of readers with such input would all stay
@@ -25,7 +29,7 @@ func (d *dispatcher) paceLocalCommand(byteCount int) error {
 	release, err := c.server.inputQueues.local.Acquire(c.accepted.Context, c.accepted.GetOwner())
 	if err == nil {
 		c.localBytes -= localTurnBytes
-		time.AfterFunc(getSlotTime(localTurnBytes, userInputSlotCount), release)
+		time.AfterFunc(service.GetSlotTime(localTurnBytes, userInputSlotCount), release)
 	}
 	return err
 }

@@ -1,46 +1,18 @@
 package respserver
 
 import (
-	"context"
-
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // This file tells which passwords are in use.
 
-var errOutdatedLogin = api.Errorf(api.CodeRefused, "this node accepted the login while its users may have been "+
-	"outdated, and the user has changed: repeat the command on a new connection").WithReason(api.ErrorClosing)
-
 // setIdentity runs on the reader.
 func (c *connection) setIdentity(identity auth.Identity) {
-	c.server.authenticator.RecordUse(c.identity)
+	c.service.GetAuthenticator().RecordUse(c.identity)
 	c.identity = identity
 	c.publishedIdentity.Store(&identity)
-	c.unconfirmedLoginAt = 0
-	if s := c.server; identity.Name != "" && s.config.Upstream == nil && !s.isFollowingLeader(new(s.GetStats())) {
-		c.unconfirmedLoginAt = s.readClock()
-	}
-}
-
-// hasOutdatedLogin reports whether the login has ended by a change that may have preceded it. Its password may still be
-// valid under another hash, so NOAUTH could be false. It runs on the reader.
-func (c *connection) hasOutdatedLogin() bool {
-	if c.unconfirmedLoginAt == 0 {
-		return false
-	}
-	s := c.server
-	isConfirmed := host.Time(s.confirmation.confirmedAt.Load()) > c.unconfirmedLoginAt // The state is read after it.
-	state := s.GetState()
-	switch {
-	case state == nil:
-	case s.authenticator.CheckIdentity(state, c.identity) != nil:
-		return state.FindUser(c.identity.Name) != nil
-	case isConfirmed:
-		c.unconfirmedLoginAt = 0
-	}
-	return false
+	c.loginReview = c.service.StartLoginReview(identity)
 }
 
 // ListConnectedIdentities returns the logins of the open connections.
@@ -57,11 +29,11 @@ func (s *Server) ListConnectedIdentities() map[auth.Identity]bool {
 // ListOldPasswordUses describes this node's clients, for each user that has an old password.
 func (s *Server) ListOldPasswordUses() map[string]*api.PasswordUse {
 	byName, byIdentity := map[string]*api.PasswordUse{}, map[auth.Identity]*api.PasswordUse{}
-	state := s.GetAdminState()
+	state := s.service.GetAdminState()
 	for i := 0; state != nil && i < len(state.Users); i++ {
 		if identity, exists := auth.NewOldIdentity(&state.Users[i]); exists {
 			use := new(api.PasswordUse)
-			if idleTime, wasUsed := s.authenticator.GetIdleTime(identity); wasUsed {
+			if idleTime, wasUsed := s.service.GetAuthenticator().GetIdleTime(identity); wasUsed {
 				use.Add(api.PasswordUse{IdleSeconds: new(int64(idleTime.Seconds()))})
 			}
 			byName[identity.Name] = use
@@ -75,12 +47,4 @@ func (s *Server) ListOldPasswordUses() map[string]*api.PasswordUse {
 		}
 	}
 	return byName
-}
-
-type identityKey struct{}
-
-// GetIdentity returns the login for which a Feed is called with ctx.
-func GetIdentity(ctx context.Context) auth.Identity {
-	identity, _ := ctx.Value(identityKey{}).(auth.Identity)
-	return identity
 }

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 
 	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -64,12 +65,12 @@ func addModeCommands(table map[string]*commandSpecification) {
 	table["RESET"] = &commandSpecification{allowsAnonymous: true, runsInsideMulti: true, run: runReset}
 }
 
-func runMulti(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+func runMulti(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
 	d.connection.insideMulti = true
 	return nil, errMulti
 }
 
-func runExec(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+func runExec(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
 	if !d.connection.insideMulti {
 		return nil, newReplacementError("EXEC", transactionSyntax)
 	}
@@ -77,7 +78,7 @@ func runExec(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
 	return nil, errExec
 }
 
-func runDiscard(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+func runDiscard(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
 	if !d.connection.insideMulti {
 		return nil, fmt.Errorf("DISCARD without MULTI undoes no earlier command; use %s", transactionSyntax)
 	}
@@ -85,7 +86,7 @@ func runDiscard(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
 	return newOKReply(), nil
 }
 
-func runSelect(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+func runSelect(d *dispatcher, _ service.Access, arguments [][]byte) ([]byte, error) {
 	d.parser.reset(d.arguments)
 	d.parser.readInteger("index", 0, 0)
 	d.connection.hasFailedSelect = len(arguments) != 1 || d.parser.err != nil
@@ -95,7 +96,7 @@ func runSelect(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	return newOKReply(), nil
 }
 
-func runAuth(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+func runAuth(d *dispatcher, _ service.Access, arguments [][]byte) ([]byte, error) {
 	c := d.connection
 	c.setIdentity(auth.Identity{})
 	if len(arguments) < 1 || len(arguments) > 2 {
@@ -107,7 +108,7 @@ func runAuth(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	}
 	d.prepareToBlock()
 	password := string(arguments[len(arguments)-1])
-	identity, err := c.server.Authenticate(c.accepted.GetRequestContext(), name, password)
+	identity, err := c.service.Authenticate(c.accepted.GetRequestContext(), name, password)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +128,7 @@ func runClientReply(d *dispatcher, arguments [][]byte) ([]byte, error) {
 	return nil, errReplyMode
 }
 
-func runReset(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+func runReset(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
 	d.connection.setIdentity(auth.Identity{})
 	d.connection.connectionMode = newConnectionMode()
 	return resp.AppendSimple(nil, "RESET"), nil

@@ -18,58 +18,58 @@ func newUser(t *testing.T, name string, rights map[string]string) metadata.User 
 }
 
 func TestNothingRunsUntilMultiEnds(t *testing.T) {
-	client := dialNode(t, startRejectingNode(t))
+	client := respservertest.Dial(t, startRejectingNode(t))
 	endings := map[string]string{"EXEC": "no command since MULTI has run", "discard": "OK", "RESET": "RESET"}
 	for end, expected := range endings {
-		require.Contains(t, client.runInline("MULTI"), "use TXN")
+		require.Contains(t, client.RunInline("MULTI"), "use TXN")
 		for _, command := range []string{"PUT t k v", "MULTI", "GET t k", "ADMIN status", "HELLO 3", "PING", "CANCEL r"} {
-			require.Contains(t, client.runInline(command), "are not run")
+			require.Contains(t, client.RunInline(command), "are not run")
 		}
-		require.Contains(t, client.runInline(end), expected)
-		require.Equal(t, "PONG", client.runInline("PING"))
+		require.Contains(t, client.RunInline(end), expected)
+		require.Equal(t, "PONG", client.RunInline("PING"))
 	}
-	require.Contains(t, client.runInline("DISCARD"), "-ERR DISCARD without MULTI")
+	require.Contains(t, client.RunInline("DISCARD"), "-ERR DISCARD without MULTI")
 }
 
 func TestNoDataCommandRunsAfterAFailedSelect(t *testing.T) {
-	client := dialNode(t, respservertest.Start(t, respservertest.Config{}))
+	client := respservertest.Dial(t, respservertest.Start(t, respservertest.Config{}))
 	for failure, remedy := range map[string]string{"SELECT 1": "SELECT 0", "SELECT 0 1": "RESET", "SELECT": "SELECT 00"} {
-		require.Contains(t, client.runInline(failure), "out of range")
+		require.Contains(t, client.RunInline(failure), "out of range")
 		for _, command := range []string{"PUT t k v", "GET t k", "CHANGES 0:0", "ADMIN status"} {
-			require.Contains(t, client.runInline(command), "an earlier SELECT failed")
+			require.Contains(t, client.RunInline(command), "an earlier SELECT failed")
 		}
-		require.Equal(t, "PONG", client.runInline("PING"))
-		require.NotRegexp(t, "^-", client.runInline(remedy))
-		require.Equal(t, expectedReceipt, client.runInline("PUT t k v"))
+		require.Equal(t, "PONG", client.RunInline("PING"))
+		require.NotRegexp(t, "^-", client.RunInline(remedy))
+		require.Equal(t, expectedReceipt, client.RunInline("PUT t k v"))
 	}
 }
 
 func TestFailedAuthenticationEndsTheEarlierOne(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{})
 	node.SetState(metadata.State{Users: []metadata.User{newUser(t, "app", map[string]string{"*": "admin"})}})
-	client := dialNode(t, node)
+	client := respservertest.Dial(t, node)
 	for _, command := range []string{
 		"AUTH other secret", "AUTH", "AUTH a b c", "HELLO 3 AUTH other", "HELLO 4 AUTH app secret",
 		"HELLO 3 AUTH app secret AUTH app secret", "RESET",
 	} {
-		require.Equal(t, "OK", client.runInline("AUTH app secret"))
-		require.Regexp(t, "^-|^RESET$", client.runInline(command+"\r\nPUT t k v"))
-		require.Contains(t, client.readReply(), "-NOAUTH", command)
+		require.Equal(t, "OK", client.RunInline("AUTH app secret"))
+		require.Regexp(t, "^-|^RESET$", client.RunInline(command+"\r\nPUT t k v"))
+		require.Contains(t, client.ReadReply(), "-NOAUTH", command)
 	}
 	for command, expected := range map[string]string{"MULTI": "are not run", "SELECT 1": "an earlier SELECT failed"} {
-		anonymous := dialNode(t, node)
-		require.Contains(t, anonymous.runInline(command), "-NOAUTH")
-		anonymous.runInline("AUTH app secret")
-		require.Contains(t, anonymous.runInline("PUT t k v"), expected)
+		anonymous := respservertest.Dial(t, node)
+		require.Contains(t, anonymous.RunInline(command), "-NOAUTH")
+		anonymous.RunInline("AUTH app secret")
+		require.Contains(t, anonymous.RunInline("PUT t k v"), expected)
 	}
 }
 
 func TestSuppressingRepliesClosesTheConnection(t *testing.T) {
 	node := startRejectingNode(t)
 	for _, mode := range []string{"OFF", "skip"} {
-		client := dialNode(t, node)
-		require.Equal(t, "OK", client.runInline("CLIENT REPLY ON"))
-		require.Contains(t, client.runInline("CLIENT REPLY "+mode+"\r\nPUT t k v"), "supports only ON")
-		client.requireEOF()
+		client := respservertest.Dial(t, node)
+		require.Equal(t, "OK", client.RunInline("CLIENT REPLY ON"))
+		require.Contains(t, client.RunInline("CLIENT REPLY "+mode+"\r\nPUT t k v"), "supports only ON")
+		client.RequireEOF()
 	}
 }

@@ -31,59 +31,59 @@ func startWithoutLeader(t *testing.T) (*respservertest.Node, *atomic.Int64) {
 
 func TestWritesOfAPoolThatHasTimedOutAreNotSent(t *testing.T) {
 	node, writeCount := startWithoutLeader(t)
-	clients := make([]*testClient, 64)
+	clients := make([]*respservertest.Client, 64)
 	for i := range clients {
-		clients[i] = dialNode(t, node)
+		clients[i] = respservertest.Dial(t, node)
 	}
 	for _, client := range clients {
-		client.sendText("PUT t k v\r\n")
+		client.SendText("PUT t k v\r\n")
 	}
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == len(clients) })
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == len(clients) })
 	time.Sleep(100 * time.Millisecond) // This is the pool's timeout.
 	for _, client := range clients {
 		// The server cannot tell this from Close, but the test can read the result.
 		require.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
 	}
-	waitUntil(t, func() bool { return node.Server.CountEndedInputs() == len(clients) })
+	respservertest.WaitUntil(t, func() bool { return node.RESP.CountEndedInputs() == len(clients) })
 	node.SetState(metadata.State{})
 	for _, client := range clients {
-		require.Contains(t, client.readReply(), "-REFUSED")
+		require.Contains(t, client.ReadReply(), "-REFUSED")
 	}
 	require.Zero(t, writeCount.Load())
 }
 
 func TestWriteOfOneResetConnectionIsNotSent(t *testing.T) {
 	node, writeCount := startWithoutLeader(t)
-	client := dialNode(t, node)
-	client.sendText("PUT t k v\r\n")
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
+	client := respservertest.Dial(t, node)
+	client.SendText("PUT t k v\r\n")
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == 1 })
 	require.NoError(t, client.Conn.(*net.TCPConn).SetLinger(0))
 	require.NoError(t, client.Close())
-	waitUntil(t, func() bool { return node.Server.GetStats().ConnectionCount == 0 })
+	respservertest.WaitUntil(t, func() bool { return node.RESP.CountConnections() == 0 })
 	node.SetState(metadata.State{})
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 0 })
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == 0 })
 	require.Zero(t, writeCount.Load())
 }
 
 func TestHalfClosedConnectionIsServedAfterAFailover(t *testing.T) {
 	const commandCount = 100
 	node, writeCount := startWithoutLeader(t)
-	client := dialNode(t, node)
-	client.sendText(strings.Repeat("PUT t k v\r\n", commandCount))
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == commandCount })
+	client := respservertest.Dial(t, node)
+	client.SendText(strings.Repeat("PUT t k v\r\n", commandCount))
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == commandCount })
 	time.Sleep(100 * time.Millisecond) // The input ends later than the last command, as in a shell pipeline.
 	require.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
-	waitUntil(t, func() bool { return node.Server.CountEndedInputs() == 1 })
+	respservertest.WaitUntil(t, func() bool { return node.RESP.CountEndedInputs() == 1 })
 	node.SetState(metadata.State{})
 	for range commandCount {
-		require.Equal(t, expectedReceipt, client.readReply())
+		require.Equal(t, expectedReceipt, client.ReadReply())
 	}
 	require.EqualValues(t, commandCount, writeCount.Load())
 }
 
 func TestWriteOfACancelledHTTPRequestIsNotSent(t *testing.T) {
 	node, writeCount := startWithoutLeader(t)
-	access, err := node.Server.GetAccess(auth.Identity{})
+	access, err := node.Service.GetAccess(auth.Identity{})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
@@ -92,10 +92,10 @@ func TestWriteOfACancelledHTTPRequestIsNotSent(t *testing.T) {
 		_, err := access.Execute(ctx, &api.Request{Kind: api.KindWrite, Operations: []api.Operation{operation}}, nil)
 		result <- err
 	}()
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == 1 })
 	cancel()
 	require.Error(t, <-result)
 	node.SetState(metadata.State{})
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 0 })
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == 0 })
 	require.Zero(t, writeCount.Load())
 }

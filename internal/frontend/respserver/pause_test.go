@@ -20,18 +20,18 @@ func TestDeepPipelinesWaitInTheirSockets(t *testing.T) {
 		return respservertest.EchoKey(request)
 	}})
 	defer openGate()
-	var clients []*testClient
+	var clients []*respservertest.Client
 	for range connectionCount {
-		client := dialNode(t, node)
-		client.sendText(strings.Repeat("PUT t k v\r\n", depth))
+		client := respservertest.Dial(t, node)
+		client.SendText(strings.Repeat("PUT t k v\r\n", depth))
 		clients = append(clients, client)
 	}
-	waitUntil(t, func() bool { return node.Server.GetStats().PausedCount >= connectionCount/2 })
-	require.Less(t, node.Server.GetStats().Backlog, int64(connectionCount*depth/2))
+	respservertest.WaitUntil(t, func() bool { return node.RESP.CountPausedConnections() >= connectionCount/2 })
+	require.Less(t, node.Service.GetStats().Backlog, int64(connectionCount*depth/2))
 	openGate()
 	for _, client := range clients {
 		for range depth {
-			require.Equal(t, expectedReceipt, client.readReply())
+			require.Equal(t, expectedReceipt, client.ReadReply())
 		}
 	}
 }

@@ -37,7 +37,7 @@ type command struct {
 	withTTL bool
 	// revocation replaces the reply of a forwarded read. Only the loop sets it, under the connection's flushMutex.
 	revocation *api.Error
-	// chargedBytes is this command's share of Server.outputBytes.
+	// chargedBytes is this command's share of service.OutputBudget.
 	chargedBytes int64
 	call         gateway.Call
 	operations   [2]api.Operation

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -47,7 +48,7 @@ type poller struct {
 // pollWorker is a goroutine that reads its share of a round, unless a connection takes it over.
 type pollWorker struct {
 	unread   []*connection
-	calls    []submission
+	calls    []service.Submission
 	replaced bool
 }
 
@@ -131,18 +132,18 @@ func (p *poller) startLocked() {
 	set, err := newPollSet()
 	if err != nil {
 		if !errors.Is(err, errors.ErrUnsupported) {
-			p.server.logger.Warn("cannot poll client connections; each keeps a goroutine", "error", err)
+			p.server.service.GetLogger().Warn("cannot poll client connections; each keeps a goroutine", "error", err)
 		}
 		return
 	}
 	p.set = set
-	context.AfterFunc(p.server.registry.shutdownContext, set.interruptWait)
+	context.AfterFunc(p.server.service.GetShutdownContext(), set.interruptWait)
 	p.workerCount.Store(1)
 	go p.runWorker(nil)
 }
 
 func (p *poller) runWorker(connections []*connection) {
-	worker := &pollWorker{unread: connections, calls: make([]submission, 0, len(connections))}
+	worker := &pollWorker{unread: connections, calls: make([]service.Submission, 0, len(connections))}
 	for !worker.replaced {
 		if len(worker.unread) == 0 {
 			p.collectCalls(worker)
@@ -184,9 +185,9 @@ func (p *poller) startRound() []*connection {
 func (p *poller) collectCalls(worker *pollWorker) {
 	if len(worker.calls) > 0 {
 		for _, next := range worker.calls {
-			next.call.IsPaced = true
+			next.Call.IsPaced = true
 		}
-		p.server.appendToInbox(worker.calls)
+		p.server.service.QueueCalls(worker.calls)
 		p.roundHasCalls.Store(true)
 		clear(worker.calls)
 		worker.calls = worker.calls[:0]
@@ -199,13 +200,13 @@ func (p *poller) finishRound() {
 		return
 	}
 	server := p.server
-	server.config.PostAndRun(p.pause)
+	server.service.PostAndRun(p.pause)
 	select {
 	case nextRoundAt := <-p.resumed:
-		if delay := nextRoundAt - server.readClock(); delay > 0 {
+		if delay := nextRoundAt - server.service.ReadClock(); delay > 0 {
 			p.set.sleep(delay)
 		}
-	case <-server.registry.shutdownContext.Done():
+	case <-server.service.GetShutdownContext().Done():
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 func TestPolledConnectionLeavesThePollerOnceItsLoginHasEnded(t *testing.T) {
 	m := newServerModel(t)
 	for name, isPolled := range map[string]bool{"first": true, "dropped": false} {
-		c := &connection{server: m.Server, worker: new(pollWorker)}
+		c := &connection{server: m.Server, service: m.service, worker: new(pollWorker)}
 		c.identity = auth.Identity{Name: name}
 		require.Equal(t, isPolled, c.enterPoller(), name)
 	}

@@ -40,13 +40,12 @@ func countUsableCores() int { return min(runtime.GOMAXPROCS(0), countAllowedCore
 // waitForDescriptors returns the descriptors of the next round. A router has no budget: its cores have no other work.
 func (p *poller) waitForDescriptors() []int {
 	server, budget := p.server, &p.readBudget
-	if server.config.Upstream != nil || !server.overload.IsShedding() {
+	if !server.config.SharesCores || !server.service.IsShedding() {
 		return p.set.waitForInput(math.MaxInt)
 	}
-	now := server.readClock()
+	now := server.service.ReadClock()
 	if now >= budget.rateExpiresAt {
-		connectionCount, _ := server.registry.getCounts()
-		budget.updateRate(now, connectionCount)
+		budget.updateRate(now, server.CountConnections())
 	}
 	delay, maxReadCount := budget.planRound(now)
 	if delay > 0 {

@@ -6,17 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/flow/overload"
-	"github.com/tervola/quorate/internal/host/hosttest"
 )
 
 func TestSheddingNodeReadsConnectionsInTurnWithinItsBudget(t *testing.T) {
 	const connectionCount = 100
-	loop := hosttest.New()
-	server := New(Config{Host: loop, Post: func(func()) {}})
-	p := server.poller
+	m := newServerModel(t)
+	p := m.poller
 	p.readBudget.countCores = func() int { return 1 }
 	set, err := newPollSet()
 	require.NoError(t, err)
@@ -32,7 +27,7 @@ func TestSheddingNodeReadsConnectionsInTurnWithinItsBudget(t *testing.T) {
 	countReads := func(roundCount int) (readCounts map[int]int, totalCount int) {
 		readCounts = map[int]int{}
 		for range roundCount {
-			loop.Time += readInterval
+			m.loop.Time += readInterval
 			for _, descriptor := range p.waitForDescriptors() {
 				readCounts[descriptor]++
 				totalCount++
@@ -44,14 +39,14 @@ func TestSheddingNodeReadsConnectionsInTurnWithinItsBudget(t *testing.T) {
 	_, totalCount := countReads(50)
 	require.Equal(t, 50*connectionCount, totalCount)
 
-	for !server.overload.IsShedding() {
-		loop.Time += time.Millisecond
-		share := server.overload.GetShare("")
-		ticket, _ := share.Admit(loop.Time, new(api.Request), 0, true)
-		share.Admit(loop.Time, new(api.Request), 0, true)
-		ticket.TrySubmit(loop.Time)
-		ticket.Release(nil)
-		server.overload.Advance(loop.Time, overload.Upstream{})
+	deadline := m.loop.Time + time.Minute
+	// The client sends twice as fast as the cluster answers.
+	for client := m.connect("first"); !m.service.IsShedding(); m.advanceServer() {
+		require.Less(t, m.loop.Time, deadline)
+		m.loop.Time += time.Millisecond
+		m.sendCommand(client, "PUT t k v")
+		m.sendCommand(client, "PUT t k v")
+		m.cluster.answerCalls(1)
 	}
 	countReads(20) // This spends the credit.
 	readCounts, totalCount := countReads(50)

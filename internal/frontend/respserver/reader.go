@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/service"
 )
 
 const (
@@ -20,17 +20,9 @@ const (
 	// Only an incomplete command is in the input budget, and a reader that waits keeps its buffer. So at most
 	// maxPooledBufferCount are in use, and the further readers get those of a router.
 	maxPooledBufferCount = 512
-	// inputBudgetBytes bounds the buffers of incomplete RESP commands and of undecoded HTTP bodies.
-	inputBudgetBytes = 512 << 20
-	// minInputAge is the time that an upload has before a later one of the same user and address can replace it.
-	minInputAge = 500 * time.Millisecond
 	// revokedInputTimeout is the time that a reader has to drop a revoked buffer and say why.
 	revokedInputTimeout = 100 * time.Millisecond
 )
-
-// ErrInputOverload refuses a request that does not fit its owner's share of the input budget.
-var ErrInputOverload = api.NewOverloadError(
-	"this server is receiving too many large requests, most of them from this client")
 
 var bufferPool = sync.Pool{New: func() any { return new([pooledBufferBytes]byte) }}
 
@@ -47,11 +39,6 @@ type readBuffer struct {
 	isCounted bool
 	// pacer counts the bytes of a large buffer.
 	pacer inputPacer
-}
-
-// NewInputHold returns an empty share of the input budget for another protocol.
-func (a Access) NewInputHold(revoke func()) *fairshare.Hold {
-	return &fairshare.Hold{Pool: &a.server.inputPool, Revoke: revoke}
 }
 
 // runReader runs commands until the connection ends, or is left to the poller.
@@ -73,8 +60,8 @@ func (c *connection) readCommands() (err error) {
 	buffer := readBuffer{connection: c}
 	defer func() {
 		wasRevoked := !buffer.drop()
-		if wasRevoked || errors.Is(err, ErrInputOverload) {
-			err = c.rejectInput(ErrInputOverload)
+		if wasRevoked || errors.Is(err, service.ErrInputOverload) {
+			err = c.rejectInput(service.ErrInputOverload)
 		}
 	}()
 	if c.worker != nil {
@@ -122,7 +109,7 @@ func (c *connection) readCommands() (err error) {
 			c.setReadTimeout(false)
 		}
 		if !buffer.advance(consumed, filled) {
-			return ErrInputOverload
+			return service.ErrInputOverload
 		}
 	}
 }
@@ -168,7 +155,7 @@ func (b *readBuffer) useIdleBuffer() {
 
 func (b *readBuffer) usePooledBuffer(contents []byte) {
 	s := b.connection.server
-	if s.config.Upstream != nil || s.pooledBufferCount.Load() >= maxPooledBufferCount {
+	if s.config.HasLittleMemory || s.pooledBufferCount.Load() >= maxPooledBufferCount {
 		b.replaceData(append(routerBufferPool.Get().(*[routerBufferBytes]byte)[:0], contents...))
 		return
 	}
@@ -221,7 +208,7 @@ func (b *readBuffer) reserveBytes(size int) bool {
 	if b.hold == nil {
 		isDropped := new(atomic.Bool)
 		b.isDropped = isDropped
-		b.hold = &fairshare.Hold{Pool: &c.server.inputPool, Revoke: func() {
+		b.hold = &fairshare.Hold{Pool: &c.service.InputPool, Revoke: func() {
 			c.socket.stopReading()
 			time.Sleep(revokedInputTimeout)
 			if !isDropped.Load() {

@@ -12,13 +12,13 @@ import (
 
 // A new connection reads into a buffer of 2 KiB. If a command fills that exactly, the reader must not wait for more.
 func TestFirstCommandIsAnsweredWhereverItEndsInTheIdleBuffer(t *testing.T) {
-	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *testClient) {
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *respservertest.Client) {
 		const idleBufferBytes = 2 << 10
 		framingBytes := len(resp.AppendCommand(nil, "ECHO", strings.Repeat("m", idleBufferBytes))) - idleBufferBytes
 		for commandBytes := idleBufferBytes - 2; commandBytes <= idleBufferBytes+2; commandBytes++ {
 			client, message := dial(), strings.Repeat("m", commandBytes-framingBytes)
-			require.Equal(t, message, client.runCommand("ECHO", message))
-			require.Equal(t, "PONG", client.runInline("PING"))
+			require.Equal(t, message, client.RunCommand("ECHO", message))
+			require.Equal(t, "PONG", client.RunInline("PING"))
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -55,12 +56,12 @@ func newReplacementError(name, syntax string) error {
 
 func newOKReply() []byte { return resp.AppendSimple(nil, "OK") }
 
-func runQuit(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+func runQuit(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
 	d.closeConnection()
 	return newOKReply(), nil
 }
 
-func runPing(_ *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+func runPing(_ *dispatcher, _ service.Access, arguments [][]byte) ([]byte, error) {
 	switch len(arguments) {
 	case 0:
 		return resp.AppendSimple(nil, "PONG"), nil
@@ -71,7 +72,7 @@ func runPing(_ *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	}
 }
 
-func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+func runHello(d *dispatcher, _ service.Access, arguments [][]byte) ([]byte, error) {
 	c, p := d.connection, &d.parser
 	p.reset(d.arguments)
 	c.failedHello = 0
@@ -97,13 +98,13 @@ func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	}
 	err := p.finish(helloSyntax)
 	if err == nil && credentials != nil {
-		_, err = runAuth(d, Access{}, credentials)
+		_, err = runAuth(d, service.Access{}, credentials)
 		if err != nil && protocol != c.protocol {
 			c.failedHello = hashCredentials(string(credentials[0]), string(credentials[1]))
 		}
 	}
 	if err == nil && c.needsAuthentication() {
-		_, err = c.server.GetAccess(c.identity)
+		_, err = c.service.GetAccess(c.identity)
 	}
 	if err != nil {
 		return nil, err
@@ -118,18 +119,18 @@ func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 }
 
 // runClusterID also answers on a node that waits for its disk check, which serves the status.
-func runClusterID(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+func runClusterID(d *dispatcher, _ service.Access, arguments [][]byte) ([]byte, error) {
 	if len(arguments) > 0 {
 		return nil, newArityError(clusterpin.CommandName)
 	}
-	state := d.connection.server.GetAdminState()
+	state := d.connection.service.GetAdminState()
 	if state == nil {
-		return nil, d.connection.server.getStartupRefusal()
+		return nil, d.connection.service.GetStartupRefusal()
 	}
 	return resp.AppendBulk(nil, state.ClusterID), nil
 }
 
-func runClient(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+func runClient(d *dispatcher, _ service.Access, arguments [][]byte) ([]byte, error) {
 	if len(arguments) == 0 {
 		return nil, newArityError("CLIENT subcommand")
 	}
@@ -170,19 +171,19 @@ func runClient(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	}
 }
 
-func runInfo(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+func runInfo(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
 	server := d.connection.server
 	text := fmt.Sprintf("# Server\r\nredis_version:%s\r\nredis_mode:standalone\r\nserver_name:quorate\r\n"+
 		"quorate_version:%s\r\nuptime_in_seconds:%d\r\n\r\n"+
 		"# Clients\r\nconnected_clients:%d\r\n\r\n# Persistence\r\nloading:0\r\n",
-		redisVersion, server.config.Version, time.Since(server.startTime)/time.Second, server.GetStats().ConnectionCount)
-	if server.config.Upstream != nil {
-		text += "\r\n# Router\r\nrouter_node:" + server.config.Upstream.GetNodeName(d.connection.identity) + "\r\n"
+		redisVersion, server.config.Version, time.Since(server.startTime)/time.Second, server.CountConnections())
+	if server.config.DescribeProcess != nil {
+		text += server.config.DescribeProcess(d.connection.identity)
 	}
 	return resp.AppendBulk(nil, text), nil
 }
 
 // runCommand lists no commands, so that redis-cli shows no hints for Redis's syntax.
-func runCommand(*dispatcher, Access, [][]byte) ([]byte, error) {
+func runCommand(*dispatcher, service.Access, [][]byte) ([]byte, error) {
 	return resp.AppendArrayHeader(nil, 0), nil
 }

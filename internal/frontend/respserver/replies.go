@@ -5,6 +5,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/stages"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -37,7 +39,7 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 		return
 	}
 	response, protocol := &cmd.call.Response, cmd.protocol
-	cmd.connection.server.codec.DecodeResponseInto(e.valueBuffer[:], response)
+	cmd.connection.service.GetCodec().DecodeResponseInto(e.valueBuffer[:], response)
 	switch {
 	case !cmd.forwarded:
 		e.buffer = append(e.buffer, cmd.storage...)
@@ -48,7 +50,7 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 	case response.Kind == api.KindRange:
 		e.buffer = appendRangeReply(e.buffer, protocol, response, cmd.withTTL)
 	case response.Kind == api.KindOutcome || response.Kind == api.KindCancel:
-		e.buffer = appendOutcomeReply(e.buffer, protocol, cmd.connection.server.GetState(), &cmd.call)
+		e.buffer = appendOutcomeReply(e.buffer, protocol, cmd.connection.service.GetState(), &cmd.call)
 	case response.Kind == api.KindPosition:
 		e.buffer = appendPositionField(resp.AppendMapHeader(e.buffer, protocol, 2), "position", response.Version)
 		e.buffer = appendIntegerField(e.buffer, "time", response.UnixMillis)
@@ -56,11 +58,11 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 		e.buffer = appendSnapshotReply(e.buffer, protocol, response.GetSnapshotID())
 	case cmd.call.Trace.IsRequested:
 		e.buffer = resp.AppendMapHeader(e.buffer, protocol, receiptFieldCount+1)
-		e.encodeReceiptFields(cmd.connection.server.GetState(), &response.Receipt)
+		e.encodeReceiptFields(cmd.connection.service.GetState(), &response.Receipt)
 		e.buffer = appendStages(e.buffer, cmd)
 	default:
 		e.buffer = resp.AppendMapHeader(e.buffer, protocol, receiptFieldCount)
-		e.encodeReceiptFields(cmd.connection.server.GetState(), &response.Receipt)
+		e.encodeReceiptFields(cmd.connection.service.GetState(), &response.Receipt)
 	}
 }
 
@@ -144,48 +146,8 @@ func appendRangeReply(buffer []byte, protocol resp.Protocol, response *api.Respo
 	return buffer
 }
 
-func appendLosses(buffer []byte, protocol resp.Protocol, losses []Loss) []byte {
-	buffer = resp.AppendArrayHeader(buffer, len(losses))
-	for _, loss := range losses {
-		fieldCount := 4
-		if loss.LastIndex != 0 {
-			fieldCount++
-		}
-		if loss.Time != 0 {
-			fieldCount++
-		}
-		if loss.Possible {
-			fieldCount++
-		}
-		if loss.UndecidedCount != 0 {
-			fieldCount += 2
-		}
-		buffer = appendIntegerField(resp.AppendMapHeader(buffer, protocol, fieldCount), "epoch", int64(loss.Epoch))
-		buffer = appendIntegerField(buffer, "after_index", int64(loss.AfterIndex))
-		buffer = resp.AppendCommand(resp.AppendBulk(buffer, "tables"), loss.Tables...)
-		buffer = appendTextField(buffer, "state", loss.State)
-		if loss.LastIndex != 0 {
-			buffer = appendIntegerField(buffer, "last_index", int64(loss.LastIndex))
-		}
-		if loss.Time != 0 {
-			buffer = appendIntegerField(buffer, "time", loss.Time)
-		}
-		if loss.Possible {
-			buffer = appendFlagField(buffer, "possible", true)
-		}
-		if loss.UndecidedCount != 0 {
-			buffer = appendIntegerField(buffer, "undecided_count", int64(loss.UndecidedCount))
-			buffer = resp.AppendArrayHeader(resp.AppendBulk(buffer, "undecided"), len(loss.Undecided))
-			for _, position := range loss.Undecided {
-				buffer = appendPosition(buffer, position)
-			}
-		}
-	}
-	return buffer
-}
-
 func appendError(buffer []byte, err error) []byte {
-	return resp.AppendError(buffer, ConvertError(err).FormatReply())
+	return resp.AppendError(buffer, service.ConvertError(err).FormatReply())
 }
 
 func appendTextField[T resp.Text](buffer []byte, name string, value T) []byte {
@@ -221,4 +183,14 @@ func appendOptionalPosition(buffer []byte, protocol resp.Protocol, position api.
 func appendPosition(buffer []byte, position api.Position) []byte {
 	var text [41]byte
 	return resp.AppendBulk(buffer, position.AppendTo(text[:0]))
+}
+
+// appendStages appends the receipt's field for WITHSTAGES: each stage before the reply's write, in microseconds.
+func appendStages(buffer []byte, cmd *command) []byte {
+	durations := cmd.call.Trace.ComputeDurations(cmd.connection.service.ReadClock())
+	buffer = resp.AppendMapHeader(resp.AppendBulk(buffer, "stages"), cmd.protocol, int(stages.ReplyWrite))
+	for stage := range stages.ReplyWrite {
+		buffer = appendIntegerField(buffer, stage.String(), durations[stage].Microseconds())
+	}
+	return buffer
 }

@@ -28,17 +28,17 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			node := respservertest.Start(t, respservertest.Config{})
 			node.SetState(metadata.State{Users: []metadata.User{user}})
-			answered, unanswered := dialNode(t, node), dialNode(t, node)
-			require.Equal(t, "OK", answered.runInline("AUTH app secret"))
-			require.Equal(t, "OK", unanswered.runInline("AUTH app secret"))
-			answered.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\nPUT t k v\r\n")
-			waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 2 })
+			answered, unanswered := respservertest.Dial(t, node), respservertest.Dial(t, node)
+			require.Equal(t, "OK", answered.RunInline("AUTH app secret"))
+			require.Equal(t, "OK", unanswered.RunInline("AUTH app secret"))
+			answered.SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\nPUT t k v\r\n")
+			respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 2 })
 
 			node.SetState(metadata.State{Users: []metadata.User{user}, Leader: api.NoNode})
-			unanswered.sendText("GET t k\r\n")
-			identity, err := node.Server.Authenticate(t.Context(), "app", "secret")
+			unanswered.SendText("GET t k\r\n")
+			identity, err := node.Service.Authenticate(t.Context(), "app", "secret")
 			require.NoError(t, err)
-			access, err := node.Server.GetAccess(identity)
+			access, err := node.Service.GetAccess(identity)
 			require.NoError(t, err)
 			result := make(chan error)
 			go func() {
@@ -46,22 +46,22 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 				_, err := access.Execute(t.Context(), request, nil)
 				result <- err
 			}()
-			waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 2 })
+			respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == 2 })
 
 			node.SetState(metadata.State{Users: []metadata.User{test.user}, Leader: api.NoNode})
 			if test.expected == "NOPERM" { // Only that needs a leader's confirmation.
 				node.SetState(metadata.State{Users: []metadata.User{test.user}})
 			}
-			require.Contains(t, answered.readReply(), test.expected)
-			require.Contains(t, answered.readReply(), test.expected)
-			require.Equal(t, expectedReceipt, answered.readReply(), "the write took effect before the revocation")
-			require.Contains(t, unanswered.readReply(), test.expected)
+			require.Contains(t, answered.ReadReply(), test.expected)
+			require.Contains(t, answered.ReadReply(), test.expected)
+			require.Equal(t, expectedReceipt, answered.ReadReply(), "the write took effect before the revocation")
+			require.Contains(t, unanswered.ReadReply(), test.expected)
 			require.ErrorContains(t, <-result, test.expected)
 
 			// The gateway completes the revoked read later, and the connection's next commands are unaffected.
 			node.SetState(metadata.State{})
-			require.Equal(t, "RESET", unanswered.runInline("RESET"))
-			require.Equal(t, expectedReceipt, unanswered.runInline("PUT t k v"))
+			require.Equal(t, "RESET", unanswered.RunInline("RESET"))
+			require.Equal(t, expectedReceipt, unanswered.RunInline("PUT t k v"))
 		})
 	}
 }
@@ -77,53 +77,53 @@ func TestUndoneRevocationDeniesNoWaitingRead(t *testing.T) {
 		return respservertest.EchoKey(request)
 	}})
 	node.SetState(metadata.State{Version: 1, Users: users})
-	answered, unanswered := dialNode(t, node), dialNode(t, node)
-	require.Equal(t, "OK", answered.runInline("AUTH app secret"))
-	require.Equal(t, "OK", unanswered.runInline("AUTH app secret"))
-	answered.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
-	waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+	answered, unanswered := respservertest.Dial(t, node), respservertest.Dial(t, node)
+	require.Equal(t, "OK", answered.RunInline("AUTH app secret"))
+	require.Equal(t, "OK", unanswered.RunInline("AUTH app secret"))
+	answered.SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 1 })
 
 	node.SetState(metadata.State{Version: 1, Users: users, Leader: api.NoNode})
-	unanswered.sendText("GET t k\r\n")
-	identity, err := node.Server.Authenticate(t.Context(), "app", "secret")
+	unanswered.SendText("GET t k\r\n")
+	identity, err := node.Service.Authenticate(t.Context(), "app", "secret")
 	require.NoError(t, err)
-	access, err := node.Server.GetAccess(identity)
+	access, err := node.Service.GetAccess(identity)
 	require.NoError(t, err)
 	result := make(chan error)
 	go func() {
 		_, err := access.Execute(t.Context(), &api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k")}, nil)
 		result <- err
 	}()
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 2 })
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().QueuedCount == 2 })
 
 	node.SetState(metadata.State{Version: 2, Users: withoutRights, Leader: api.NoNode})
 	node.SetState(metadata.State{Version: 3, Users: users})
-	require.NotContains(t, answered.readReply(), "NOPERM")
-	require.Contains(t, answered.readReply(), "-REFUSED")
-	require.Contains(t, unanswered.readReply(), "-REFUSED")
+	require.NotContains(t, answered.ReadReply(), "NOPERM")
+	require.Contains(t, answered.ReadReply(), "-REFUSED")
+	require.Contains(t, unanswered.ReadReply(), "-REFUSED")
 	require.Regexp(t, "^(REFUSED|<nil>)", fmt.Sprint(<-result))
-	require.NotRegexp(t, "^-", unanswered.runInline("GET t k"))
+	require.NotRegexp(t, "^-", unanswered.RunInline("GET t k"))
 }
 
 func TestBlockedChangesEndsWithItsTable(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{})
 	node.SetState(metadata.State{Tables: []metadata.Table{{ID: 1, Name: "t"}}})
-	client := dialNode(t, node)
-	client.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
-	waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+	client := respservertest.Dial(t, node)
+	client.SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 1 })
 	node.SetState(metadata.State{Tables: []metadata.Table{{ID: 2, Name: "t"}}})
-	require.Equal(t, `-ERR table "t" was dropped`, client.readReply())
+	require.Equal(t, `-ERR table "t" was dropped`, client.ReadReply())
 }
 
 func TestDropBeforeFinalizeEndsABlockedChangesWithoutALeader(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{})
 	const version = api.ClusterVersion4 - 1
 	node.SetState(metadata.State{ClusterVersion: version, Tables: []metadata.Table{{ID: 1, Name: "t"}}})
-	client := dialNode(t, node)
-	client.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
-	waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+	client := respservertest.Dial(t, node)
+	client.SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 1 })
 	node.SetState(metadata.State{ClusterVersion: version, Tables: []metadata.Table{{ID: 2, Name: "t"}}, Leader: api.NoNode})
-	require.Equal(t, `-ERR table "t" was dropped`, client.readReply())
+	require.Equal(t, `-ERR table "t" was dropped`, client.ReadReply())
 }
 
 // A right on one table ends with that table, so the node finds a missing right before it finds the drop.
@@ -134,13 +134,13 @@ func TestDropBeforeFinalizeEndsABlockedChangesWithARightOnItsTable(t *testing.T)
 	node.SetState(metadata.State{
 		ClusterVersion: version, Users: []metadata.User{user}, Tables: []metadata.Table{{ID: 1, Name: "t"}},
 	})
-	client := dialNode(t, node)
-	require.Equal(t, "OK", client.runInline("AUTH app secret"))
-	client.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
-	waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+	client := respservertest.Dial(t, node)
+	require.Equal(t, "OK", client.RunInline("AUTH app secret"))
+	client.SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 1 })
 	user.Rights = nil
 	node.SetState(metadata.State{ClusterVersion: version, Users: []metadata.User{user}, Leader: api.NoNode})
-	require.Equal(t, `-ERR table "t" was dropped`, client.readReply())
+	require.Equal(t, `-ERR table "t" was dropped`, client.ReadReply())
 }
 
 func TestLeaderCanCheckTheRequestsOfAStaleNode(t *testing.T) {
@@ -149,14 +149,14 @@ func TestLeaderCanCheckTheRequestsOfAStaleNode(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{Respond: func(request *api.Request) api.Response {
 		return api.Response{Error: auth.CheckRequest(leaderState, request)}
 	}})
-	client := dialNode(t, node)
+	client := respservertest.Dial(t, node)
 	commands := []string{"PUT t k v", "GET t k", "AWAIT 1:1", "OUTCOME r", "LOSSES", "ADMIN table.drop {}"}
 	for _, command := range commands {
-		require.Contains(t, client.runInline(command), "-NOAUTH", "anonymous %s", command)
+		require.Contains(t, client.RunInline(command), "-NOAUTH", "anonymous %s", command)
 	}
 	node.SetState(metadata.State{Users: []metadata.User{newUser(t, "app", rights)}})
-	require.Equal(t, "OK", client.runInline("AUTH app secret"))
+	require.Equal(t, "OK", client.RunInline("AUTH app secret"))
 	for _, command := range commands {
-		require.Contains(t, client.runInline(command), "-NOAUTH", "%s with an earlier password", command)
+		require.Contains(t, client.RunInline(command), "-NOAUTH", "%s with an earlier password", command)
 	}
 }

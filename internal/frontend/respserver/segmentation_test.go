@@ -1,25 +1,15 @@
 package respserver
 
 import (
-	"bytes"
-	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
-	"github.com/tervola/quorate/internal/codec/stages"
-	"github.com/tervola/quorate/internal/codec/storedvalue"
-	"github.com/tervola/quorate/internal/frontend/clientlistener"
-	"github.com/tervola/quorate/internal/host/hosttest"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 var streamCommands = []string{
@@ -47,27 +37,17 @@ func generateStream(random *rand.Rand) (stream []byte) {
 
 // runSegments passes stream to a connection's dispatcher in reads of getSize bytes, which a socket could merge.
 // It returns the connection's output, and the requests that it submitted.
-func runSegments(stream []byte, getSize func() int) (output string, requests []string) {
-	server := &Server{authenticator: auth.NewAuthenticator(false), codec: storedvalue.NewCodec(nil)}
-	server.inputQueues = newInputQueues()
-	server.confirmation.confirmedAt.Store(math.MaxInt64) // There is no leader to confirm a denial.
-	server.config = Config{Host: hosttest.New(), Stages: stages.NewRecorder(), MaxInputAge: time.Hour}
-	server.state.Store(&metadata.State{})
-	var replies bytes.Buffer
-	accepted := &clientlistener.Conn{Context: context.Background()}
-	c := &connection{isIdentified: true, server: server, accepted: accepted, stream: &replies}
-	c.connectionMode = newConnectionMode()
-	server.arrivalMonitor.ReadClock = server.readClock
-	c.socket.tracker.Initialize(&server.arrivalMonitor, -1)
-	server.config.PostAndRun = func(func()) {
-		for _, next := range server.inbox {
-			call := next.call
+func runSegments(t *testing.T, stream []byte, getSize func() int) (output string, requests []string) {
+	m := newServerModel(t)
+	m.service.SetState(&metadata.State{})
+	c := m.connect("")
+	c.socket.tracker.Initialize(&m.arrivalMonitor, -1)
+	m.onSubmit = func() {
+		for _, call := range m.listStartedCalls() {
 			requests = append(requests, fmt.Sprint(call.Request, string(call.IDText)))
-			call.Response = api.Response{Kind: call.Request.Kind}
-			call.Done(call)
 		}
-		server.inbox = nil
-		c.flushReplies()
+		m.cluster.answerCalls(len(m.cluster.calls))
+		m.advanceServer()
 	}
 	var input []byte
 	for err := error(nil); err == nil && len(stream) > 0; {
@@ -77,7 +57,7 @@ func runSegments(stream []byte, getSize func() int) (output string, requests []s
 		size, err = c.dispatchInput(input)
 		input = input[size:]
 	}
-	return replies.String(), requests
+	return c.replies.String(), requests
 }
 
 func TestSegmentationChangesNoReplyAndNoEffect(t *testing.T) {
@@ -85,10 +65,10 @@ func TestSegmentationChangesNoReplyAndNoEffect(t *testing.T) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		stream := generateStream(random)
-		expectedOutput, expectedRequests := runSegments(stream, func() int { return len(stream) })
+		expectedOutput, expectedRequests := runSegments(t, stream, func() int { return len(stream) })
 		requestCount += len(expectedRequests)
 		for _, maxSize := range []int{1, 7, 60} {
-			output, requests := runSegments(stream, func() int { return 1 + random.IntN(maxSize) })
+			output, requests := runSegments(t, stream, func() int { return 1 + random.IntN(maxSize) })
 			require.Equal(t, expectedRequests, requests, "seed %d: %q", seed, stream)
 			require.Equal(t, expectedOutput, output, "seed %d: %q", seed, stream)
 		}

@@ -26,21 +26,6 @@ func parseSnapshot(p *argumentParser, call *gateway.Call) {
 	}
 }
 
-// markHeldSnapshot lets a leader that has restarted renew a snapshot that this node still serves.
-func (s *Server) markHeldSnapshot(request *api.Request) {
-	if !request.IsRenewal() {
-		return
-	}
-	if store, hasSnapshots := s.config.Store.(snapshotStore); hasSnapshots {
-		request.SetHeldUntil(store.GetSnapshotExpiry(request.Snapshot.ID))
-	}
-}
-
-// snapshotStore is the further part of kvstore.Store that Config.Store may have.
-type snapshotStore interface {
-	GetSnapshotExpiry(id api.SnapshotID) (unixMillis int64)
-}
-
 func (p *argumentParser) readSnapshotID(name string) api.SnapshotID {
 	id, err := api.ParseSnapshotID(string(p.readBytes(name)))
 	if err != nil {

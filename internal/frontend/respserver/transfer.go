@@ -138,7 +138,7 @@ func (c *connection) exportConnection() {
 			exported.PlainText = &plainTextStream{Conn: secure, connection: c, mark: exported.ArrivalMark}
 			exported.PlainText.UpdateArrivalMark(0)
 		} else {
-			c.server.logger.Warn("closing a TLS connection that cannot be relayed", "error", markErr)
+			c.service.GetLogger().Warn("closing a TLS connection that cannot be relayed", "error", markErr)
 		}
 	}
 	registry := c.server.registry
@@ -250,7 +250,7 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 		}
 	}
 	if err == nil && !c.needsAuthentication() {
-		err = s.IdentifyConnection(accepted, identity.Name)
+		err = s.service.IdentifyConnection(accepted, identity.Name)
 		c.isIdentified = true
 	}
 	if err != nil || !s.registry.addConnection(c) {

@@ -88,7 +88,7 @@ type Health struct {
 	ArchiverRelease api.Release `json:"archiver_release,omitzero"`
 }
 
-// Handler implements respserver.Admin.
+// Handler implements nodebackend.Admin.
 type Handler struct {
 	cluster Cluster
 	logger  *slog.Logger
@@ -182,7 +182,7 @@ func newClusterOperation[Argument, Result any](run func(*call, Argument) (Result
 	})
 }
 
-// Handle implements respserver.Admin.
+// Handle implements nodebackend.Admin.
 func (h *Handler) Handle(ctx context.Context, user, name string, body []byte) ([]byte, error) {
 	name = strings.ToLower(name)
 	run := operations[name]

@@ -21,7 +21,7 @@ type Offer struct {
 	SealedContact []byte       `json:"sealed_contact"`
 	Logins        []Login      `json:"logins"`
 	// BackupNodes holds the backups that have begun through this router.
-	BackupNodes []respserver.BackupNode `json:"backup_nodes"`
+	BackupNodes []BackupNode `json:"backup_nodes"`
 	// ConnectionCount is the number of connections that have logged in. Anyone can open the others.
 	ConnectionCount int `json:"connection_count,omitempty"`
 	// Refusal, unless empty, says why the predecessor keeps its clients. No listener accompanies it.
@@ -52,3 +52,9 @@ type Connection struct {
 // Timeout bounds the wait for an Offer, and a takeover from Ready on. It is the lowest age that any cluster allows
 // unread input to reach.
 const Timeout = 15 * time.Second
+
+// BackupNode is the client address of the node that serves a backup.
+type BackupNode struct {
+	SnapshotID uint64 `json:"snapshot_id"`
+	Address    string `json:"address"`
+}

@@ -1,4 +1,4 @@
-// Package respservertest runs a respserver.Server on loopback against a mock write leader.
+// Package respservertest runs a frontend.Node on loopback against a mock write leader.
 package respservertest
 
 import (
@@ -18,8 +18,12 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/linkserver"
+	"github.com/tervola/quorate/internal/frontend/nodebackend"
 	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
@@ -34,7 +38,7 @@ type Config struct {
 	DescriptorCount int
 	MaxInputAge     time.Duration
 	IsRestart       bool
-	// InputBudgetBytes is respserver.Config.InputBudgetBytes.
+	// InputBudgetBytes is service.Config.InputBudgetBytes.
 	InputBudgetBytes int
 	// SendRequests passes a router's batch to the leader, and Propose commits a compression dictionary.
 	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
@@ -45,7 +49,7 @@ type Config struct {
 
 // Node is a running server, in a cluster whose members are a1, the leader, and a2.
 type Node struct {
-	Server   *respserver.Server
+	*frontend.Node
 	Address  string
 	Listener *clientlistener.Listener
 	Loop     *eventloop.Loop
@@ -61,20 +65,24 @@ func Start(t testing.TB, config Config) *Node {
 		batch, err := forward.DecodeRequests(parts[0])
 		assert.NoError(t, err)
 		payload := answerBatch(&batch, config.Respond)
-		node.Loop.Post(func() { node.Server.Receive(0, host.ChannelReply, payload) })
+		node.Loop.Post(func() { node.Receive(0, host.ChannelReply, payload) })
 	}
 	var err error
 	node.Loop, err = eventloop.New(eventloop.Config{
 		Send: send, CountEvent: func(string) {}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	node.Server = respserver.New(respserver.Config{
-		Host: node.Loop, Post: node.Loop.Post, PostAndRun: node.Loop.PostAndRun, MaxInputAge: config.MaxInputAge,
-		IsRestart: config.IsRestart, SendRequests: config.SendRequests, Propose: config.Propose,
-		InputBudgetBytes: config.InputBudgetBytes,
+	node.Node = frontend.NewNode(frontend.Config{
+		Service: service.Config{
+			Host: node.Loop, Post: node.Loop.Post, PostAndRun: node.Loop.PostAndRun,
+			Propose: config.Propose, InputBudgetBytes: config.InputBudgetBytes,
+		},
+		Backend: nodebackend.Config{MaxInputAge: config.MaxInputAge},
+		Links:   linkserver.Config{SendRequests: config.SendRequests},
+		RESP:    respserver.Config{IsRestart: config.IsRestart},
 	})
-	node.Server.SetHooks(mockHooks{}, mockHooks{})
-	node.Loop.Start(node.Server)
+	node.Backend.SetHooks(mockHooks{}, mockHooks{})
+	node.Loop.Start(node)
 	if !config.IsUnjoined {
 		node.SetState(metadata.State{})
 	}
@@ -85,9 +93,9 @@ func Start(t testing.TB, config Config) *Node {
 	limits := clientlistener.NewLimits(cmp.Or(config.DescriptorCount, 1000))
 	node.Listener = clientlistener.New(listener.(*net.TCPListener), time.Minute, limits)
 	var serving sync.WaitGroup
-	serving.Go(func() { assert.NoError(t, node.Server.Serve(node.Listener, config.TLS)) })
+	serving.Go(func() { assert.NoError(t, node.RESP.Serve(node.Listener, config.TLS)) })
 	t.Cleanup(func() {
-		node.Server.Shutdown(t.Context())
+		node.RESP.Shutdown(t.Context())
 		serving.Wait()
 		node.Loop.Close()
 	})
@@ -100,7 +108,7 @@ func (n *Node) SetState(state metadata.State) {
 	state.ClusterVersion = cmp.Or(state.ClusterVersion, api.GetRelease().MaxClusterVersion)
 	installed := make(chan struct{})
 	n.Loop.Post(func() {
-		n.Server.SetView(metadata.View{State: &state})
+		n.SetView(metadata.View{State: &state})
 		close(installed)
 	})
 	<-installed

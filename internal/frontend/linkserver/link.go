@@ -1,0 +1,178 @@
+package linkserver
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/progress"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/service"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+const (
+	linkBufferBytes = 16 << 10
+	// linkBudgetBytes bounds the messages of all links that are being read or wait for the leader, with the replies
+	// that they allow.
+	linkBudgetBytes = 512 << 20
+	// smallMessageBytes fits a status query. A larger message needs a login, and a share of the budget.
+	smallMessageBytes = 512
+	maxLinkProbeCount = 64
+	// readTimeout bounds the wait for one message. A router sends status queries more often.
+	readTimeout  = 30 * time.Second
+	pollInterval = 2 * time.Millisecond
+	// maxRetainedOutputBytes bounds the output buffer that a link keeps between two flushes.
+	maxRetainedOutputBytes = 64 << 10
+)
+
+var errLinkOverload = api.NewOverloadError("this user's routers have used their share of the node")
+
+type link struct {
+	server     *Server
+	accepted   *clientlistener.Conn
+	connection Conn
+	identity   auth.Identity
+	owner      fairshare.Owner
+	release    api.Release
+	// router is forward.StreamID.Router. It depends on the user, so no other user can replace the link's streams.
+	router     uint64
+	probeCount atomic.Int32
+	access     linkAccess
+	// stream is nil until the first batch. The link's goroutine waits while the loop sets it.
+	stream *routerStream
+	// output belongs to the loop.
+	output []byte
+}
+
+func (l *link) register() {
+	l.server.open[l] = true
+	l.sendState(l.server.service.GetState(), map[string][]byte{})
+}
+
+func (l *link) unregister() {
+	delete(l.server.open, l)
+	l.leaveStream()
+}
+
+func (l *link) readMessages() error {
+	c := l.connection
+	source := &progress.Reader{Source: c, Report: func() { l.runOnLoop(l.reportProgress) }}
+	reader := bufio.NewReaderSize(source, linkBufferBytes)
+	for {
+		source.EndMessage()
+		_ = c.SetReadDeadline(time.Now().Add(readTimeout)) // On a closed socket the read fails too.
+		header, err := routerlink.ReadHeader(reader)
+		if err != nil {
+			return err
+		}
+		if err := l.checkHeader(header); err != nil {
+			return err
+		}
+		if err := l.readMessage(reader, header); err != nil {
+			return err
+		}
+		c.WaitForOutput()
+	}
+}
+
+// reportProgress runs on the loop.
+func (l *link) reportProgress() { l.enqueue(routerlink.KindProbe, routerlink.ProgressTag, nil) }
+
+func (l *link) readMessage(reader *bufio.Reader, header routerlink.Header) error {
+	if header.BodyBytes > smallMessageBytes {
+		if err := l.reserveBytes(header.BodyBytes); err != nil {
+			return err
+		}
+		defer l.releaseBytes(header.BodyBytes)
+	}
+	body, err := header.ReadBody(reader)
+	if err != nil {
+		return err
+	}
+	switch header.Kind {
+	case routerlink.KindBatch:
+		return l.forwardBatch(body)
+	case routerlink.KindLocalRead:
+		return l.startLocalRead(header.Tag, body)
+	case routerlink.KindStatus:
+		return l.answerStatus(header.Tag, body)
+	case routerlink.KindEpochCheck:
+		return l.answerEpochQuery(body)
+	case routerlink.KindProbe:
+		l.startProbe(header.Tag)
+		return nil
+	default:
+		return fmt.Errorf("a router cannot send a message of kind %d", header.Kind)
+	}
+}
+
+// reserveBytes leaves the link unread until its owner has capacity in the budget.
+func (l *link) reserveBytes(count int) error {
+	if !l.waitUntil(func() bool { return l.server.budget.TryAcquire(l.owner, count, 0) }) {
+		return errLinkOverload
+	}
+	return nil
+}
+
+func (l *link) releaseBytes(count int) { l.server.budget.Release(l.owner, count) }
+
+// waitUntil gives up after forward.HoldTimeout.
+func (l *link) waitUntil(condition func() bool) bool {
+	if condition() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(l.accepted.Context, forward.HoldTimeout)
+	defer cancel()
+	for sleep.For(ctx, pollInterval) {
+		if condition() {
+			return true
+		}
+	}
+	return false
+}
+
+// runOnLoop returns once call has run, so a link cannot fill the loop's inbox.
+func (l *link) runOnLoop(call func()) {
+	done := make(chan struct{})
+	l.server.service.PostAndRun(func() {
+		call()
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-l.server.service.GetAbortContext().Done():
+	}
+}
+
+func (l *link) startProbe(tag uint64) {
+	if l.probeCount.Load() >= maxLinkProbeCount {
+		l.runOnLoop(func() { l.enqueue(routerlink.KindProbe, tag, []byte(errLinkOverload.FormatReply())) })
+		return
+	}
+	l.probeCount.Add(1)
+	go func() {
+		defer l.probeCount.Add(-1)
+		request := api.Request{Kind: api.KindPosition, User: l.identity.Name, Credential: l.identity.GetCredential()}
+		var answer []byte
+		if _, err := l.server.backend.Execute(l.accepted.Context, &request); err != nil {
+			answer = []byte(service.ConvertError(err).FormatReply())
+		}
+		l.runOnLoop(func() { l.enqueue(routerlink.KindProbe, tag, answer) })
+	}()
+}
+
+// enqueue runs on the loop, whose next Advance sends the message.
+func (l *link) enqueue(kind routerlink.Kind, tag uint64, body []byte) {
+	if len(l.output) == 0 {
+		l.server.unflushed = append(l.server.unflushed, l)
+	}
+	l.output = routerlink.AppendMessage(l.output, kind, tag, body)
+}

@@ -1,0 +1,188 @@
+package linkserver
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/frontend/nodebackend"
+	"github.com/tervola/quorate/internal/frontend/service"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// A node checks a router's batch on the link's goroutine, gives it the link's user, and passes it to the leader, which
+// is normally the node itself. The leader checks that user's rights as it does for a node's batch. The fields that
+// remain the router's, such as the fingerprint and the contact, decide only the outcomes of that user's own request
+// IDs.
+
+// decodedRequestBytes and decodedOperationBytes approximate the leader's memory beyond the encoded batch.
+const decodedRequestBytes, decodedOperationBytes = 512, 128
+
+// Values that expand by at most the factor maxUnpacedExpansion are decoded without a pause. Decoding a byte of the
+// others costs less than 1/decodeSpeedFactor of reading one.
+const maxUnpacedExpansion, decodeSpeedFactor = 16, 4
+
+// decodeBatch returns a batch of the link's user, for which it has reserved weight bytes of the budget. That excludes
+// byte limit, the size of the replies.
+func (l *link) decodeBatch(body []byte) (batch forward.RequestBatch, weight, byteLimit int, err error) {
+	requestCount, operationCount, err := forward.CountRequests(body)
+	weight = len(body) + (requestCount+1)*decodedRequestBytes + operationCount*decodedOperationBytes
+	if err == nil {
+		err = l.reserveBytes(weight)
+	}
+	if err != nil {
+		return batch, 0, 0, err
+	}
+	if batch, err = forward.DecodeRequests(body); err == nil {
+		byteLimit, err = l.checkBatch(&batch)
+	}
+	if err != nil {
+		l.releaseBytes(weight)
+	}
+	return batch, weight, byteLimit, err
+}
+
+func (l *link) checkBatch(batch *forward.RequestBatch) (byteLimit int, err error) {
+	if err := l.access.restrictBatch(batch); err != nil {
+		return 0, err
+	}
+	// The router may have learned a dictionary from another node.
+	if !l.waitUntil(func() bool { return l.server.service.GetState().Version >= batch.StateVersion }) {
+		return 0, nodebackend.ErrStateLag
+	}
+	batch.Stream = forward.StreamID{Router: l.router, Number: batch.Stream.Number}
+	credential := l.identity.GetCredential()
+	for i := range batch.Requests {
+		request := &batch.Requests[i]
+		request.User = l.identity.Name
+		request.Credential = credential
+		request.Author = nil
+		if err := l.checkRequest(request); err != nil {
+			return 0, err
+		}
+		byteLimit += request.ReplyByteLimit
+	}
+	return byteLimit, nil
+}
+
+func (l *link) checkRequest(request *api.Request) error {
+	switch {
+	case request.Kind.HasIdentity() == (request.ID == api.RequestID{}):
+		return errors.New("a request's ID is missing or unexpected")
+	case request.Kind.IsRead() != (request.ReplyByteLimit > 0):
+		return errors.New("a request's reply byte limit is missing or unexpected")
+	case !request.Kind.IsRead() && request.Consistency != api.Linearizable:
+		return errors.New("only a read has a consistency level")
+	case usesInternalTable(request) && !metadata.IsOwnReport(request):
+		return errors.New("a request uses an internal table")
+	case request.Kind != api.KindWrite:
+		return nil
+	case request.Fingerprint == 0:
+		return errors.New("a write has no fingerprint")
+	}
+	err := cmp.Or(service.CheckOperations(request.Operations, true), storedvalue.CheckSizes(request.Operations))
+	if err == nil {
+		err = l.paceDecoding(request.Operations)
+	}
+	if err != nil {
+		return err
+	}
+	l.server.service.GetCodec().ReplaceUndecodable(request.Operations)
+	if auth.CheckRequest(l.server.service.GetState(), request) == nil {
+		l.server.service.GetCodec().SampleStored(request.Operations)
+	}
+	return nil
+}
+
+// paceDecoding charges the user's input pace for the bytes that values expand to beyond maxUnpacedExpansion, because a
+// frame of 100 bytes can state 1 MiB.
+func (l *link) paceDecoding(operations []api.Operation) error {
+	byteCount := 0
+	for i := range operations {
+		stored := operations[i].Value
+		byteCount += max(storedvalue.GetSize(stored)-maxUnpacedExpansion*len(stored), 0)
+	}
+	return l.connection.PaceInput(byteCount / decodeSpeedFactor)
+}
+
+// usesInternalTable matters in a cluster without users, whose leader checks no right.
+func usesInternalTable(request *api.Request) bool {
+	for i := range request.Operations {
+		if metadata.IsInternalTable(request.Operations[i].Table) {
+			return true
+		}
+	}
+	return metadata.IsInternalTable(request.Table)
+}
+
+func (l *link) forwardBatch(body []byte) error {
+	s := l.server
+	if l.stream == nil && !l.joinStream() {
+		return errLinkOverload
+	}
+	batch, weight, byteLimit, err := l.decodeBatch(body)
+	if err != nil {
+		return err
+	}
+	// checkBatch has replaced the stream, each request's user and credential, and the values that fail to decode.
+	byteCount := len(body) + binary.MaxVarintLen64 + len(batch.Requests)*(len(l.identity.Name)+2*binary.MaxVarintLen64)
+	for i := range batch.Requests {
+		byteCount += len(batch.Requests[i].Operations) * storedvalue.MaxReplacementGrowth
+	}
+	if byteCount > host.MaxMessageBytes {
+		err = errors.New("a batch exceeds the size limit of a message")
+	} else if byteLimit > 0 {
+		err = l.reserveBytes(byteLimit)
+	}
+	if err != nil {
+		l.releaseBytes(weight)
+		return err
+	}
+	reserved := reservedBatch{batch.Stream.Number, batch.Sequence, l.owner, weight + byteLimit, s.service.ReadClock()}
+	requestCount := len(batch.Requests)
+	s.service.PostAndRun(func() {
+		l.access.countRequests(reserved.streamNumber, requestCount)
+		l.stream.link = l
+		l.stream.unsequenced.PushBack(reserved)
+	})
+	if leader := s.service.GetState().Leader; leader != api.NoNode {
+		s.config.SendRequests(leader, &batch, byteCount)
+	}
+	return nil
+}
+
+func (l *link) startLocalRead(tag uint64, body []byte) error {
+	s := l.server
+	batch, weight, byteLimit, err := l.decodeBatch(body)
+	if err != nil {
+		return err
+	}
+	l.releaseBytes(weight)
+	weight += byteLimit
+	if len(batch.Requests) != 1 || batch.Requests[0].Consistency == api.Linearizable {
+		return errors.New("a local read must be one request that needs no leader")
+	}
+	request := &batch.Requests[0]
+	if auth.CheckRequest(s.service.GetState(), request) != nil || !s.budget.TryAcquire(l.owner, weight, 0) {
+		l.runOnLoop(func() { l.enqueue(routerlink.KindLocalRead, tag, nil) })
+		return nil
+	}
+	s.backend.ReadLocal(request, func(response api.Response, isServed bool) {
+		response.Kind = request.Kind
+		s.service.Post(func() {
+			l.releaseBytes(weight)
+			var answer []byte
+			if isServed && service.CheckRead(s.service.GetState(), request) == nil {
+				answer = forward.EncodeReplies(&forward.ReplyBatch{Responses: []api.Response{response}})
+			}
+			l.enqueue(routerlink.KindLocalRead, tag, answer)
+		})
+	})
+	return nil
+}

@@ -1,0 +1,114 @@
+package linkserver
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// A router cannot replace a link whose login has ended, and a logged write must still get its receipt. So such a link
+// passes through three phases:
+//
+//  1. For revokedLinkTimeout it works as before, and the leader denies the requests that were in transit.
+//  2. While the leader owes its stream a response, it may send batches, which keep that stream open. The leader gets
+//     them without their reads, and any other request ends the link.
+//  3. It may send only status queries, like a link that never had a login.
+
+const (
+	// revokedLinkTimeout lets a router receive the login's last replies, and learn of the revocation.
+	revokedLinkTimeout = 10 * time.Second
+	// maxResponseDelay exceeds the steps of any scope and its lag control. It limits the second phase, because the
+	// leader never answers a request that it has discarded after a deferral.
+	maxResponseDelay = (scope.MaxSteps + 2) * scope.MaxDuration
+)
+
+// linkAccess decides what a link may send.
+type linkAccess struct {
+	// authorizedAt is the time of the last message with a valid login, and awaitedAt that of the last one with a
+	// positive unansweredCount. They belong to the link's goroutine.
+	authorizedAt, awaitedAt time.Time
+	// isRestricted says that the last message was past the first phase.
+	isRestricted atomic.Bool
+	// unansweredCount requests of stream streamNumber have no response. Only the loop changes them.
+	unansweredCount atomic.Int64
+	streamNumber    uint64
+}
+
+// checkHeader returns an error if the link may not send the message that starts with header.
+func (l *link) checkHeader(header routerlink.Header) error {
+	a, now := &l.access, l.server.getTime()
+	_, accessErr := l.server.service.GetAccess(l.identity)
+	if accessErr == nil {
+		a.authorizedAt = now
+	}
+	if a.unansweredCount.Load() > 0 {
+		a.awaitedAt = now
+	}
+	isRestricted := now.Sub(a.authorizedAt) > revokedLinkTimeout
+	a.isRestricted.Store(isRestricted)
+	isAwaiting := now.Sub(a.awaitedAt) <= revokedLinkTimeout && now.Sub(a.authorizedAt) <= maxResponseDelay
+	switch {
+	case !isRestricted:
+	case header.Kind == routerlink.KindStatus && header.BodyBytes <= smallMessageBytes:
+	case header.Kind == routerlink.KindBatch && isAwaiting:
+	default:
+		return accessErr
+	}
+	return nil
+}
+
+// restrictBatch removes the reads from a batch of the second phase: a router may resend one of a snapshot, and ends it
+// itself. It awaits the reply to any other request until the link ends, so that gets an error.
+func (a *linkAccess) restrictBatch(batch *forward.RequestBatch) error {
+	if !a.isRestricted.Load() {
+		return nil
+	}
+	if slices.ContainsFunc(batch.Requests, func(request api.Request) bool { return !request.Kind.IsRead() }) {
+		return errors.New("the link's login has ended, and its batch has a request that is no read")
+	}
+	batch.Recycle()
+	return nil
+}
+
+// countRequests runs on the loop for each batch. The leader answers nothing on a stream that has been replaced.
+func (a *linkAccess) countRequests(streamNumber uint64, requestCount int) {
+	if streamNumber != a.streamNumber {
+		a.streamNumber = streamNumber
+		a.unansweredCount.Store(0)
+	}
+	a.unansweredCount.Add(int64(requestCount))
+}
+
+// sendReplies runs on the loop. payload is the leader's forward.ReplyBatch.
+func (l *link) sendReplies(payload []byte) {
+	header, responseCount := forward.PeekReplyHeader(payload)
+	switch a := &l.access; {
+	case header.Stream.Number != a.streamNumber:
+	case header.Reset:
+		a.unansweredCount.Store(0)
+	default:
+		a.unansweredCount.Add(-int64(responseCount))
+	}
+	if responseCount == 0 && l.access.isRestricted.Load() {
+		payload = encodeRedactedReply(header)
+	}
+	l.enqueue(routerlink.KindBatch, 0, payload)
+}
+
+// encodeRedactedReply omits what a reply to an empty batch says about the log and the load, as a leader that is not
+// serving does.
+func encodeRedactedReply(reply forward.ReplyBatch) []byte {
+	contact := reply.Contact
+	reply.Contact = forward.Contact{
+		Time: contact.Time, ElectedAt: contact.ElectedAt, HasParallelReads: contact.HasParallelReads,
+	}
+	reply.Credits = nil
+	reply.NodeNames = nil
+	return forward.EncodeReplies(&reply)
+}

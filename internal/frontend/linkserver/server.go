@@ -1,0 +1,148 @@
+// Package linkserver is a node's end of the routers' links, whose messages package routerlink defines. A link starts
+// as a RESP connection, and carries the batches that a router's gateway has built. Those bypass the node's own gateway
+// and admission, because the router has already applied both.
+//
+// Any client can open a link, so nothing in it is trusted. link.go reads its messages, requests.go checks its
+// requests, streams.go accounts for what the leader holds of them, state.go tells it about the cluster, and
+// revocation.go restricts it once its login has ended.
+package linkserver
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/nodebackend"
+	"github.com/tervola/quorate/internal/frontend/service"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// Config holds a Server's dependencies.
+type Config struct {
+	// SendRequests passes a router's batch to the leader, from any goroutine, and takes ownership of it. byteCount
+	// bounds its encoded size.
+	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
+	// MaxUnstampedWait is for routerlink.Status.
+	MaxUnstampedWait time.Duration
+}
+
+// Conn is the connection of a link. Send and Abort are safe on any goroutine. The other methods belong to the
+// goroutine of Server.ServeLink.
+type Conn interface {
+	io.Reader
+	SetReadDeadline(deadline time.Time) error
+	// Send does not block. It aborts the connection if that has failed, or if its unsent bytes exceed their budget.
+	Send(data []byte)
+	// WaitForOutput blocks while the router has left too much unread.
+	WaitForOutput()
+	// PaceInput charges byteCount to the user's pace for large input, and may block.
+	PaceInput(byteCount int) error
+	// Abort makes all reads and writes fail.
+	Abort()
+}
+
+// ErrNoRouter answers a command that is not a router's request for a link to a data node.
+var ErrNoRouter = fmt.Errorf("%s is for routers, which connect to data nodes", routerlink.CommandName)
+
+// Server serves the links. ServeLink and ListRouters are safe on any goroutine; the other methods run on the service's
+// loop.
+type Server struct {
+	config   Config
+	service  *service.Service
+	backend  *nodebackend.Backend
+	releases routerReleases
+	budget   fairshare.Budget
+	// getTime is the clock of linkAccess.
+	getTime func() time.Time
+
+	// The remaining fields belong to the loop.
+	open      map[*link]bool
+	unflushed []*link
+	// streams is keyed by forward.StreamID.Router, and streamBudget counts its elements.
+	streams      map[uint64]*routerStream
+	streamBudget fairshare.Budget
+	expireAt     host.Time
+	// view is the last of SetView.
+	view metadata.View
+}
+
+// New returns a Server for the results of nodebackend.New.
+func New(clientService *service.Service, backend *nodebackend.Backend, config Config) *Server {
+	return &Server{
+		config: config, service: clientService, backend: backend, getTime: time.Now,
+		budget: fairshare.Budget{Limit: linkBudgetBytes, HeadroomDivisor: 16},
+		open:   map[*link]bool{}, streams: map[uint64]*routerStream{},
+		streamBudget: fairshare.Budget{Limit: maxRouterStreamCount, HeadroomDivisor: 1},
+	}
+}
+
+// ServeLink takes the arguments of a ROUTER command from a connection that has logged in as identity. It returns an
+// error if it rejects them. Otherwise it calls upgrade, which confirms the command, and returns when the link has ended.
+func (s *Server) ServeLink(
+	accepted *clientlistener.Conn, identity auth.Identity, arguments [][]byte, upgrade func() Conn,
+) error {
+	switch {
+	case len(arguments) < 2 || len(arguments) > 3:
+		return ErrNoRouter
+	case s.service.GetState() == nil:
+		return s.service.GetStartupRefusal()
+	}
+	release, err := parseRouterRelease(arguments)
+	if err = cmp.Or(err, release.CheckClusterVersion(s.service.GetState().GetClusterVersion())); err != nil {
+		return err
+	}
+	defer s.releases.addLink(accepted.RemoteAddr(), release)()
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", identity.Name, arguments[1]))
+	l := &link{
+		server: s, accepted: accepted, identity: identity, owner: accepted.GetOwner(), release: release,
+		router: max(binary.LittleEndian.Uint64(digest[:]), 1), connection: upgrade(),
+	}
+	s.service.Post(l.register)
+	err = l.readMessages()
+	s.service.Post(l.unregister)
+	s.service.GetLogger().Debug("a router's link has ended", "user", identity.Name, "error", err)
+	l.connection.Abort()
+	return nil
+}
+
+// SetView follows the service's change to the same view.
+func (s *Server) SetView(view metadata.View) {
+	previous := s.view.State
+	s.view = view
+	if previous != view.State {
+		s.publishState(previous, view.State)
+	}
+}
+
+// ReportReplyProgress tells the routers that a large reply of node from is still arriving, if that is the leader.
+func (s *Server) ReportReplyProgress(from api.NodeID) {
+	for _, stream := range s.streams {
+		if stream.link != nil && from == s.view.State.Leader {
+			stream.link.reportProgress()
+		}
+	}
+}
+
+// FlushMessages follows each service.Service.Advance, and sends what the links have queued.
+func (s *Server) FlushMessages() {
+	s.expireStreams(s.service.ReadClock())
+	for _, l := range s.unflushed {
+		l.connection.Send(l.output)
+		l.output = l.output[:0]
+		if cap(l.output) > maxRetainedOutputBytes {
+			l.output = nil
+		}
+	}
+	clear(s.unflushed)
+	s.unflushed = s.unflushed[:0]
+}

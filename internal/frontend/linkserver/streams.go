@@ -1,0 +1,108 @@
+package linkserver
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// maxRouterStreamCount bounds the streams that one node's links give the leader. A user may have half of them, and a
+// third from one address.
+const maxRouterStreamCount = 8192
+
+// routerStream holds the charges for what the leader keeps of one forward.StreamID.Router. The leader does not learn
+// of a link's end, so they outlast it. It belongs to the loop.
+type routerStream struct {
+	// owner is charged for the stream itself.
+	owner fairshare.Owner
+	// link has carried the last batch, and gets the replies. It is nil once it has ended.
+	link *link
+	// linkCount links have joined and not ended. The last one ended at leftAt.
+	linkCount   int
+	leftAt      host.Time
+	unsequenced deque.Deque[reservedBatch]
+}
+
+// reservedBatch holds weight bytes of the links' budget until the leader has sequenced or discarded the batch.
+type reservedBatch struct {
+	streamNumber, sequence uint64
+	owner                  fairshare.Owner
+	weight                 int
+	sentAt                 host.Time
+}
+
+// joinStream sets l.stream, and reports false if that would exceed the owner's share.
+func (l *link) joinStream() bool {
+	s := l.server
+	var hasJoined atomic.Bool // At an abort, runOnLoop returns early.
+	l.runOnLoop(func() {
+		if s.streams[l.router] == nil && s.streamBudget.TryAcquire(l.owner, 1, 0) {
+			s.streams[l.router] = &routerStream{owner: l.owner}
+		}
+		l.stream = s.streams[l.router]
+		if l.stream != nil {
+			l.stream.linkCount++
+			hasJoined.Store(true)
+		}
+	})
+	return hasJoined.Load()
+}
+
+// leaveStream runs on the loop.
+func (l *link) leaveStream() {
+	stream := l.stream
+	if stream == nil {
+		return
+	}
+	stream.linkCount--
+	stream.leftAt = l.server.service.ReadClock()
+	if stream.link == l {
+		stream.link = nil
+	}
+}
+
+// ForwardReplies runs on the loop, and reports whether payload is a router's.
+func (s *Server) ForwardReplies(payload []byte) bool {
+	id, sequenced, isReset := forward.PeekReplies(payload)
+	stream := s.streams[id.Router]
+	if stream == nil {
+		return id.Router != 0
+	}
+	if stream.link != nil {
+		stream.link.sendReplies(payload)
+	}
+	// A reset does not say that the leader has discarded the earlier batches.
+	if !isReset {
+		s.releaseBatches(stream, func(batch reservedBatch) bool {
+			return batch.streamNumber < id.Number || (batch.streamNumber == id.Number && batch.sequence <= sequenced)
+		})
+	}
+	return true
+}
+
+func (s *Server) releaseBatches(stream *routerStream, hasEnded func(reservedBatch) bool) {
+	for stream.unsequenced.Len() > 0 && hasEnded(stream.unsequenced.Front()) {
+		batch := stream.unsequenced.PopFront()
+		s.budget.Release(batch.owner, batch.weight)
+	}
+}
+
+// expireStreams releases what the leader has dropped by now, although no reply has said so.
+func (s *Server) expireStreams(now host.Time) {
+	if now < s.expireAt {
+		return
+	}
+	s.expireAt = now + time.Second
+	for router, stream := range s.streams {
+		s.releaseBatches(stream, func(batch reservedBatch) bool { return now-batch.sentAt > forward.HoldTimeout })
+		if stream.linkCount == 0 && now-stream.leftAt > 2*forward.RouterStreamTimeout {
+			delete(s.streams, router)
+			s.streamBudget.Release(stream.owner, 1)
+		}
+	}
+}

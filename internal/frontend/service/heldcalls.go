@@ -1,0 +1,74 @@
+package service
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/overload"
+	"github.com/tervola/quorate/internal/gateway"
+)
+
+// GetTicket implements overload.Request.
+func (s Submission) GetTicket() *overload.Ticket { return &s.Call.Ticket }
+
+// IsAbandoned implements overload.Request.
+func (s Submission) IsAbandoned() bool { return s.Context.Err() != nil || s.Call.IsAbandoned() }
+
+// startCalls starts the held calls and then calls, each user's in order, as far as the credits allow.
+func (s *Service) startCalls(calls []Submission) {
+	now, contact := s.ReadClock(), s.backend.GetContact()
+	s.heldCalls.ReleaseRequests(now, s.releaseHeldCall)
+	for _, next := range calls {
+		next.Call.SetArrivalContact(contact)
+		// A refusal needs no credit. A STALE or AFTER read is ordered with no other call, and need not wait for a leader.
+		// Neither passes a call of its own connection, which a forwarder would still hold after a flush has recycled it.
+		call := next.Call
+		isIndependent := call.IsShed || (s.stats.IsStalled && call.Request.Consistency != api.Linearizable)
+		isIndependent = isIndependent && (call.Session == nil || call.Session.HeldCount == 0)
+		if isIndependent || !s.heldCalls.HoldRequest(now, next) {
+			s.startCall(next)
+		} else {
+			countHeldCall(call.Session, 1)
+		}
+	}
+}
+
+// countHeldCall ignores the nil session of the node's own requests.
+func countHeldCall(session *gateway.Session, sign int) {
+	if session != nil {
+		session.HeldCount += sign
+	}
+}
+
+func (s *Service) releaseHeldCall(next Submission, refusal *api.Error) {
+	countHeldCall(next.Call.Session, -1)
+	if refusal == nil {
+		s.startCall(next)
+	} else {
+		s.refuseUnadmittedCall(next.Call, refusal)
+	}
+}
+
+func (s *Service) refuseUnadmittedCall(call *gateway.Call, refusal *api.Error) {
+	if refusal.IsOverload() {
+		s.config.Host.CountEvent("gateway_overload_refusal")
+	}
+	refuseCall(call, refusal)
+}
+
+// startCall runs on the loop, as OnContactGap does. So no call passes it after that has ended the call's context.
+func (s *Service) startCall(next Submission) {
+	switch call := next.Call; {
+	case next.Context.Err() != nil:
+		refuseCall(call, explainCancellation(next.Context))
+	case call.IsAbandoned():
+		refuseCall(call, gateway.ErrAbandoned)
+	case call.IsShed:
+		s.refuseUnadmittedCall(call, overload.ErrOverloaded)
+	default:
+		s.backend.Submit(call)
+	}
+}
+
+func refuseCall(call *gateway.Call, err *api.Error) {
+	call.Response = api.Response{Kind: call.Request.Kind, Error: err}
+	call.Done(call)
+}

@@ -1,0 +1,53 @@
+package service
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// compressCall compresses the values of a call that was read at readAt and has just been parsed.
+func (s *Service) compressCall(call *gateway.Call, readAt host.Time) {
+	if isTimed(call.Request.Kind) {
+		call.Trace.ReadAt = readAt
+	}
+	if call.Request.Kind != api.KindWrite {
+		return
+	}
+	call.Trace.ParsedAt = s.ReadClock()
+	if !call.IsShed {
+		s.codec.EncodeRequestInPlace(&call.Request)
+		call.Trace.CompressedAt = s.ReadClock()
+	}
+}
+
+// RecordStages follows the reply to call, which was encoded at encodedAt and written at now.
+func (s *Service) RecordStages(call *gateway.Call, encodedAt, now host.Time) {
+	if call.Trace.ReadAt == 0 {
+		return
+	}
+	describe := func() api.SlowRequest { return describeCall(call) }
+	if call.Request.Kind == api.KindWrite {
+		s.config.Stages.RecordWrite(&call.Trace, encodedAt, now, describe)
+	} else {
+		s.config.Stages.RecordRead(&call.Trace, encodedAt, now, describe)
+	}
+}
+
+var timedKindNames = [api.KindCount]string{api.KindWrite: "write", api.KindGet: "get", api.KindRange: "range"}
+
+func isTimed(kind api.RequestKind) bool { return timedKindNames[kind] != "" }
+
+func describeCall(call *gateway.Call) api.SlowRequest {
+	request := api.SlowRequest{
+		Kind: timedKindNames[call.Request.Kind], User: call.Request.User, Result: "OK", Rule: call.Response.Receipt.Rule,
+		OperationCount: len(call.Request.Operations), RequestBytes: call.BufferBytes,
+	}
+	if call.Address.IsValid() {
+		request.Address = call.Address.String()
+	}
+	if call.Response.Error != nil {
+		request.Result = call.Response.Error.Code.String()
+	}
+	return request
+}
