@@ -7,6 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/storage/archive"
+	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
 // ArchiveCommand is `quorate archive`.
@@ -21,6 +22,7 @@ func (c *ArchiveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	output.Mounts = objectstore.NewMountRecords(slog.Default())
 	options, err := c.GetClientOptions()
 	if err != nil {
 		return err

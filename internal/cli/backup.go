@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/cli/console"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/config"
+	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
 // BackupCommands holds the commands that copy a cluster's data.
@@ -58,7 +60,10 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	}
 	output := c.newConsole()
 	progress := output.NewStepProgress()
-	options := &backup.CreateOptions{Base: c.Base, BytesPerSecond: int64(c.Rate), Progress: progress.BeginStep}
+	options := &backup.CreateOptions{
+		Base: c.Base, BytesPerSecond: int64(c.Rate), Progress: progress.BeginStep,
+		Mounts: objectstore.NewMountRecords(slog.Default()),
+	}
 	manifest, err := backup.Create(ctx, runAdmin, c.Output, options)
 	progress.FinishStep()
 	return printWith(output.PrintBackup)(manifest, err)

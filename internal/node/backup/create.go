@@ -31,6 +31,8 @@ type CreateOptions struct {
 	Progress       ProgressFunc
 	// Release, if not zero, is reported to the node instead of this binary's.
 	Release api.Release
+	// Mounts, unless nil, refuses a location whose file system is not mounted.
+	Mounts *objectstore.MountRecords
 }
 
 // Create writes a backup to location, which must be empty or hold an interrupted backup. runAdmin must always reach the
@@ -48,6 +50,9 @@ func Create(
 	d := &download{runAdmin: runAdmin, store: store, limiter: rate.NewLimiter(rate.Inf, kvstore.ExportPageBytes)}
 	d.pin = store.PinLocation()
 	defer d.pin.Close()
+	if err := options.Mounts.CheckMount(ctx, store); err != nil { // The pin notices every later change.
+		return nil, err
+	}
 	if options.BytesPerSecond > 0 {
 		d.limiter.SetLimit(rate.Limit(options.BytesPerSecond))
 	}

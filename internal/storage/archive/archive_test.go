@@ -201,7 +201,7 @@ func TestArchiversShareAndResumeAnArchive(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, catalogs, lastVersion)
 
-		_, err = NewArchiver(t.Context(), f.Archive, "other", f.nodes, nil)
+		_, err = NewArchiver(t.Context(), f.Archive, "other", f.nodes, slog.New(slog.DiscardHandler))
 		require.ErrorIs(t, err, ErrOtherCluster)
 		time.Sleep(time.Second)
 		for _, mock := range f.mocks {

@@ -14,6 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/base/loglimit"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
 // The archive trails the log by segmentInterval and one upload, and by nodeTimeout more when its node stalls.
@@ -63,12 +64,16 @@ type Archiver struct {
 	flushedAt, reportedAt time.Time
 }
 
-// NewArchiver continues archive, which must be empty or belong to the cluster of nodes.
+// NewArchiver continues archive, which must be empty or belong to the cluster of nodes. It first waits until the archive's
+// file system is mounted.
 func NewArchiver(
 	ctx context.Context, archive *Archive, clusterID string, nodes []Node, logger *slog.Logger,
 ) (*Archiver, error) {
 	a := &Archiver{archive: archive, clusterID: clusterID, nodes: nodeSelector{nodes: nodes}, logger: logger}
 	a.Release = api.GetRelease()
+	if err := a.waitForMount(ctx); err != nil {
+		return nil, err
+	}
 	if err := archive.pinCluster(ctx, clusterID); err != nil {
 		return nil, err
 	}
@@ -77,6 +82,20 @@ func NewArchiver(
 	}
 	a.loadGaps(ctx)
 	return a, nil
+}
+
+// waitForMount does not fail at once, because a supervisor may give up on a program that exits at each start.
+func (a *Archiver) waitForMount(ctx context.Context) error {
+	for limitedLogger := loglimit.New(a.logger); ; {
+		err := a.archive.Mounts.CheckMount(ctx, a.archive.store)
+		if !errors.Is(err, objectstore.ErrNotMounted) {
+			return err
+		}
+		limitedLogger.Warn("the archive is not advancing", "error", err)
+		if !sleep.For(ctx, retryInterval) {
+			return err
+		}
+	}
 }
 
 // pinCluster lets the first archiver claim the archive for its cluster.

@@ -16,7 +16,11 @@ import (
 )
 
 // Archive reads the objects at one location. It keeps no state, and is safe for concurrent use.
-type Archive struct{ store *objectstore.Store }
+type Archive struct {
+	// Mounts, unless nil, keeps an Archiver from starting while the location's file system is not mounted.
+	Mounts *objectstore.MountRecords
+	store  *objectstore.Store
+}
 
 // Open takes a location as objectstore.Open does.
 func Open(location string) (*Archive, error) {
@@ -24,7 +28,7 @@ func Open(location string) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Archive{store}, nil
+	return &Archive{store: store}, nil
 }
 
 // String returns the location.
