@@ -98,7 +98,7 @@ type Request struct {
 	// users. It is 0 in a request of the node itself, which needs no right.
 	Credential uint64
 	// Author, unless nil, is the client for whose command the node makes a request without a Credential. It is
-	// immutable, and needs ClusterVersion4.
+	// immutable.
 	Author *Author
 	// Fingerprint is ComputeFingerprint of Operations, taken before their values were compressed.
 	Fingerprint uint64

@@ -63,7 +63,7 @@ func (r *Request) UsesSnapshot() bool { return r.Kind == KindSnapshot || r.Consi
 func (r *Request) IsRenewal() bool { return r.Kind == KindSnapshot && r.Snapshot.ID != SnapshotID{} }
 
 // SetHeldUntil tells the leader that the sender's node has the snapshot that r renews, with a lease until unixMillis. It
-// uses Position, which a leader of release 0.3.0 ignores.
+// uses Position.
 func (r *Request) SetHeldUntil(unixMillis int64) { r.Position = Position{Index: uint64(unixMillis)} }
 
 // GetHeldUntil returns the argument of SetHeldUntil, or 0.

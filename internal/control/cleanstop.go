@@ -42,9 +42,7 @@ func (n *Node) RecordCleanStop() error {
 	last.stamps[n.self] = metadata.Stamp{Run: n.run, Counter: contents.stamp.stamps[n.self].Counter + 1}
 	// The peer that was heard last is the likeliest to be running at the next start.
 	last.recorder = n.network.selectLastHeard(contents.replicated.State.GetVoters())
-	if n.latest.State.GetClusterVersion() >= api.ClusterVersion4 {
-		last.crashRecoveryEpoch = n.check.getCrashRecoveryEpoch()
-	}
+	last.crashRecoveryEpoch = n.check.getCrashRecoveryEpoch()
 	return n.config.Disk.Save(RecordStamp, n.encodeFormat(last.encode()))
 }
 

@@ -186,7 +186,7 @@ func (c *controller) advanceMembership(state *metadata.State, member *metadata.M
 		return // Its promotion would only enlarge the majority.
 	case state.CanPromote(member) && c.group.hasControlLog(member, retainedEntryCount):
 		p.Promote = &id
-		if member.Joining && state.GetClusterVersion() >= api.ClusterVersion4 {
+		if member.Joining {
 			p.Holders.Version = state.MembershipVersion
 			p.Holders.Nodes = metadata.SelectMembers(state.Members, func(m *metadata.Member) bool {
 				return c.group.hasControlLog(m, 0)

@@ -74,7 +74,7 @@ func (n *Node) dispatchMessage(from, relay api.NodeID, m *message) {
 	switch m.kind {
 	case kindRaft:
 		if m.raft.GetType() == raftpb.MsgHeartbeat {
-			n.network.observeHeartbeat(from, relay, m.raft.GetContext())
+			n.network.observeHeartbeat(from, relay)
 		}
 		n.group.receiveRaft(from, m)
 	case kindProposal:

@@ -22,9 +22,6 @@ type link struct {
 	// copiedHeartbeatUntil says that the peer is the controller, and has sent a Raft heartbeat through a third member.
 	// Only the controller measures the round trip, whose slow direction may be the one from this node.
 	copiedHeartbeatUntil host.Time
-	// isUnmeasured says that the peer has been a controller of release 0.3.0, which cannot tell a nearly dead link from
-	// a full one. Only whole messages then count as hearing it.
-	isUnmeasured bool
 	// membershipAt limits the rate of kindMembership messages.
 	membershipAt host.Time
 	rate         linkRateMonitor
@@ -69,7 +66,7 @@ func (n *network) encodeMessage(to api.NodeID, m *message) []byte {
 	m.clusterHash = n.clusterHash
 	m.incarnation = n.incarnation
 	peer := &n.links[to]
-	isReceiving := peer.receivingUntil > n.now && !peer.isUnmeasured && !n.hasSlowMeasurement(to)
+	isReceiving := peer.receivingUntil > n.now && !n.hasSlowMeasurement(to)
 	m.hearsRecipient = peer.heardUntil > n.now || isReceiving
 	stamps := &n.stamps.known
 	if m.kind == kindPromise {
@@ -131,11 +128,9 @@ func (n *network) markHeartbeat(to api.NodeID) []byte {
 }
 
 // observeHeartbeat records a Raft heartbeat. relay is api.NoNode if it has arrived directly.
-func (n *network) observeHeartbeat(from, relay api.NodeID, context []byte) {
+func (n *network) observeHeartbeat(from, relay api.NodeID) {
 	if relay != api.NoNode {
 		n.links[from].copiedHeartbeatUntil = n.now + n.options.getLinkTimeout()
-	} else {
-		n.links[from].isUnmeasured = len(context) == 0
 	}
 }
 

@@ -88,7 +88,7 @@ type placementProbe struct {
 type probeReport struct {
 	delay                     time.Duration
 	cpuWaitPercent, coreCount uint64
-	// A member reports stealPercent from api.ClusterVersion4 on.
+	// hasStealPercent is false until the member has reported.
 	stealPercent    uint64
 	hasStealPercent bool
 }

@@ -45,7 +45,7 @@ type stampRecord struct {
 	// recorder holds the peer that must confirm a clean stop. It is empty in every other stamp.
 	recorder api.NodeSet
 	evidence evidenceTable
-	// crashRecoveryEpoch is that of a cleanStop. It is omitted if 0, and otherwise needs api.ClusterVersion4.
+	// crashRecoveryEpoch is that of a cleanStop. It is omitted if 0.
 	crashRecoveryEpoch uint64
 }
 

@@ -43,8 +43,7 @@ func (s *sealer) advance() {
 		report.Position = log.SealedPosition
 		report.Unfit = log.Unfit
 		report.Uncertain = !s.check.isLogComplete()
-		report.FollowsCleanStop = report.Uncertain && s.check.cleanStop.recorder != 0 &&
-			state.GetClusterVersion() >= api.ClusterVersion4
+		report.FollowsCleanStop = report.Uncertain && s.check.cleanStop.recorder != 0
 		report.Torn = (log.HasTornAppend || s.check.mayLackOrphans(state)) && log.CompleteEpoch == 0
 		report.Isolated = !metadata.ContainsMajority(s.network.getTwoWayPeers().With(s.self), s.quorum)
 		if log.SealEpoch != state.Epoch || (report.Isolated && !s.isDue(s.startedAt+s.options.Grace)) {

@@ -187,22 +187,6 @@ func TestControllerRelaysAroundABlockedLinkThroughSlowOnes(t *testing.T) {
 	require.Equal(t, api.NoNode, network.chooseRelay(c.getNode(names[2]).id), "its direct link is no slower than a relay's")
 }
 
-// A controller of release 0.3.0 measures no link, and relays only if a member denies hearing it.
-func TestIncompleteMessageCountsOnlyForAControllerThatMeasuresItsLink(t *testing.T) {
-	c := startCluster(t, "a1 a2 w1", 1)
-	c.runFor(2 * time.Second)
-	names := listByRole(c)
-	controller, member := c.getNode(names[0]), c.getNode(names[1]).process
-	for _, context := range [][]byte{nil, {1}} {
-		member.network.observeHeartbeat(controller.id, api.NoNode, context)
-		peer, reply := &member.network.links[controller.id], &message{kind: kindMembership}
-		peer.heardUntil, peer.receivingUntil = 0, member.now+time.Second
-		member.network.encodeMessage(controller.id, reply)
-		require.Equal(t, context != nil, reply.hearsRecipient)
-	}
-}
-
-// A member of release 0.3.0 relays only if the controller denies hearing it.
 func TestIncompleteMessageOnANearlyDeadLinkDoesNotCountAsHeard(t *testing.T) {
 	c := startCluster(t, "a1 a2 w1", 1)
 	c.runFor(2 * time.Second)

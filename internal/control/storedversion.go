@@ -17,7 +17,8 @@ func CheckStoredVersion(release api.Release, state *metadata.State) error {
 	if state == nil || state.GetClusterVersion() >= release.GetMinClusterVersion() || len(state.Members) == 1 {
 		return nil
 	}
-	return fmt.Errorf("%w; or stop every node, and form a new cluster from the data directories with `quorate recover`",
+	return fmt.Errorf("%w, or form a new cluster from the directories of the stopped nodes with `quorate recover`; "+
+		"if the other members already have a later cluster version, start this node with an empty directory",
 		release.CheckClusterVersion(state.GetClusterVersion()))
 }
 

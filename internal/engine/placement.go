@@ -112,7 +112,7 @@ func (p *placement) updateScopeUses(
 	takeUses(func(use metadata.ScopeUse, isSatisfied bool) {
 		if _, isKnown := p.usedAt[use]; isKnown {
 			p.usedAt[use] = now
-		} else if isSatisfied && state.GetClusterVersion() >= api.ClusterVersion4 {
+		} else if isSatisfied {
 			started = append(started, use)
 		}
 	})

@@ -29,8 +29,7 @@ type SealReport struct {
 	Uncertain bool `json:",omitempty"`
 	// Torn says that the node has discarded an invalid last append, and has not caught up since it started.
 	Torn bool `json:",omitempty"`
-	// FollowsCleanStop says that an uncertain process has started from the last stamp of a clean stop. It needs
-	// api.ClusterVersion4.
+	// FollowsCleanStop says that an uncertain process has started from the last stamp of a clean stop.
 	FollowsCleanStop bool `json:",omitempty"`
 	// Rank is added by the controller, so that every member derives the same leader from the command.
 	Rank LeaderRank `json:",omitzero"`

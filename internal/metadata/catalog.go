@@ -113,12 +113,10 @@ func (s *State) dropTable(name string) error {
 	}
 	s.retainFenceTimeout(table)
 	s.Tables = slices.DeleteFunc(s.Tables, func(t Table) bool { return t.Name == name })
-	if s.GetClusterVersion() >= api.ClusterVersion4 && !s.WasTableDropped(name) && !IsInternalTable(name) {
+	if !s.WasTableDropped(name) && !IsInternalTable(name) {
 		s.DroppedTables = append(slices.Clip(s.DroppedTables), name)
 	}
-	if s.GetClusterVersion() >= api.ClusterVersion4 {
-		s.RecentDrops = append(slices.Clip(s.RecentDrops[max(len(s.RecentDrops)+1-maxRecentDropCount, 0):]), name)
-	}
+	s.RecentDrops = append(slices.Clip(s.RecentDrops[max(len(s.RecentDrops)+1-maxRecentDropCount, 0):]), name)
 	return nil
 }
 
@@ -126,7 +124,7 @@ func (s *State) dropTable(name string) error {
 const maxRecentDropCount = 256
 
 // mayHaveMissedDrop reports whether a table called name may have been dropped since GetDropSequence was dropSequence.
-// That is 0 if the proposer has missed the finalization, and so every recorded drop.
+// That is 0 in a command that precedes cluster version 4, and so every recorded drop.
 func (s *State) mayHaveMissedDrop(name string, dropSequence int) bool {
 	start := len(s.RecentDrops) - (s.GetDropSequence() - dropSequence)
 	isKnown := 0 <= start && start <= len(s.RecentDrops)
@@ -204,9 +202,6 @@ func (s *State) checkTable(table *Table) error {
 		if err != nil {
 			return fmt.Errorf("minimum rule of table %q: %w", table.Name, err)
 		}
-		for i := 0; i < len(minimum.Terms) && s.GetClusterVersion() < api.ClusterVersion4; i++ {
-			minimum.Terms[i].Visible = false // Members of release 0.3.0 apply the same command, and ignore the level.
-		}
 		if step := compiled.FindStepBelow(minimum); step != "" {
 			return fmt.Errorf("step %q of default scope %q is below the minimum rule %q of table %q",
 				step, table.DefaultScope, minimum.Text, table.Name)
@@ -269,9 +264,6 @@ func (s *State) alterScope(definition *NamedScope) error {
 	previous := *named
 	named.Text = strings.TrimSpace(definition.Text)
 	named.OperatorStep = 0
-	if s.GetClusterVersion() < api.ClusterVersion4 {
-		return s.CheckTableRules()
-	}
 	if named.OperatorStep, err = s.findHeldStep(&previous, named.Text); err != nil {
 		return err
 	}

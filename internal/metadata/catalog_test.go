@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tervola/quorate/internal/api"
 )
 
 func TestDroppedTableLeavesNoRight(t *testing.T) {
@@ -98,8 +96,6 @@ func TestDefaultScopeNeedsTheVisibilityOfTheMinimumRule(t *testing.T) {
 	state := newServingState(t)
 	table := &Table{Name: "t", DefaultScope: "all", MinimumRule: "ALL CLUSTER ON visible"}
 	require.ErrorContains(t, state.checkTable(table), "below the minimum rule")
-	state.ClusterVersion = api.ClusterVersion4 - 1
-	require.NoError(t, state.checkTable(table))
 }
 
 func TestAlteringAScopeKeepsOrRefusesToEndItsDegradation(t *testing.T) {

@@ -22,7 +22,7 @@ type Command struct {
 	// CreateTable ignores ID. An empty DefaultScope means DefaultScopeName; GrantThreshold has no default.
 	CreateTable *Table      `json:",omitempty"`
 	AlterTable  *AlterTable `json:",omitempty"`
-	// DropSequence accompanies CreateTable from api.ClusterVersion4. It is GetDropSequence of the state for which the
+	// DropSequence accompanies CreateTable. It is GetDropSequence of the state for which the
 	// table's ReplacesAfter was chosen.
 	DropSequence int `json:",omitempty"`
 	// DropTable also revokes every right on the table. LegacyDropTable, the command of release 0.1.0, does not:
@@ -48,7 +48,7 @@ type Command struct {
 	// PasswordChange accompanies AlterUser.
 	PasswordChange PasswordChange `json:",omitempty"`
 	DropUser       string         `json:",omitempty"`
-	// ResetPassword comes from a node's disk, and needs api.ClusterVersion4. It uses an administrator's Name and a new
+	// ResetPassword comes from a node's disk. It uses an administrator's Name and a new
 	// PasswordHash. It takes effect once, so an old image of that disk cannot undo a later change.
 	ResetPassword *User `json:",omitempty"`
 
@@ -67,7 +67,7 @@ type Command struct {
 	// DeleteLostWrites is AcknowledgeLosses that also drops the epoch's lost-write table.
 	DeleteLostWrites uint64 `json:",omitempty"`
 	// RecordDivergence comes from a node that has set aside committed entries, and holds the last position of each of
-	// their epochs. It needs cluster version 4.
+	// their epochs.
 	RecordDivergence []api.Position `json:",omitempty"`
 }
 

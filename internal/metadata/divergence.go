@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -13,9 +12,6 @@ import (
 // recordDivergence adds a loss record for each of epochEnds, the last positions of such a node's epochs, that is
 // outside the history. It omits the tables that already have such a record.
 func (s *State) recordDivergence(epochEnds []api.Position) error {
-	if version := s.GetClusterVersion(); version < api.ClusterVersion4 {
-		return fmt.Errorf("cannot record a diverged node's writes at cluster version %d", version)
-	}
 	for _, end := range epochEnds {
 		if end.Epoch >= s.Epoch || s.History.Contains(end) {
 			continue

@@ -12,7 +12,7 @@ import (
 
 func TestFenceOfDroppedTablesExpiresOnlyIfEachHadATimeout(t *testing.T) {
 	fence := &Fence{Grants: []Grant{{Rule: scope.Rule{Async: true}, Tables: []api.TableID{1, 2}}}}
-	state := &State{ClusterVersion: api.ClusterVersion4, DroppedTimeouts: map[api.TableID]time.Duration{1: time.Second}}
+	state := &State{DroppedTimeouts: map[api.TableID]time.Duration{1: time.Second}}
 	require.Zero(t, state.GetFenceTimeout(fence))
 	state.DroppedTimeouts[2] = time.Minute
 	require.Equal(t, time.Minute, state.GetFenceTimeout(fence))
@@ -20,12 +20,10 @@ func TestFenceOfDroppedTablesExpiresOnlyIfEachHadATimeout(t *testing.T) {
 
 func TestDroppedTableCountsBesideAnExistingOne(t *testing.T) {
 	fence := &Fence{Grants: []Grant{{Rule: scope.Rule{Async: true}, Tables: []api.TableID{1, 2}}}}
-	state := &State{ClusterVersion: api.ClusterVersion4, Tables: []Table{{ID: 1, DeclareLostAfter: time.Minute}}}
+	state := &State{Tables: []Table{{ID: 1, DeclareLostAfter: time.Minute}}}
 	require.Zero(t, state.GetFenceTimeout(fence))
 	for droppedTimeout, expected := range map[time.Duration]time.Duration{time.Second: time.Minute, time.Hour: time.Hour} {
 		state.DroppedTimeouts = map[api.TableID]time.Duration{2: droppedTimeout}
 		require.Equal(t, expected, state.GetFenceTimeout(fence))
 	}
-	state.ClusterVersion, state.DroppedTimeouts = api.ClusterVersion4-1, nil
-	require.Equal(t, time.Minute, state.GetFenceTimeout(fence), "TimeFence must have the effect that it has in 0.3.0")
 }

@@ -13,7 +13,7 @@ type BeginEpoch struct {
 	Resigned  bool
 	Successor api.NodeID
 	// ClosesTableGrants says that no write of the resigned leader rests on a table grant any more, so its tables need no
-	// fence. It needs cluster version 4.
+	// fence.
 	ClosesTableGrants bool `json:",omitempty"`
 }
 

@@ -228,7 +228,7 @@ func (s *State) retireIncarnation(member *Member, successor *JoinRequest) {
 	if member.CaughtUp {
 		member.Predecessor = Predecessor{Incarnation: member.Incarnation}
 	}
-	if member.CaughtUp && member.Role.IsVotingReplica() && s.GetClusterVersion() >= api.ClusterVersion4 {
+	if member.CaughtUp && member.Role.IsVotingReplica() {
 		member.RetiredEpoch = s.Epoch
 		if s.Leader != api.NoNode {
 			member.RetiredEpoch++

@@ -19,7 +19,7 @@ type TimeFence struct {
 }
 
 // GetFenceTimeout returns the longest DeclareLostAfter of the tables in fence's ASYNC grants. One log holds the writes
-// of them all, so it returns 0 if any has none. Dropped tables count from api.ClusterVersion4 on.
+// of them all, so it returns 0 if any has none. Dropped tables count too.
 func (s *State) GetFenceTimeout(fence *Fence) (timeout time.Duration) {
 	for _, grant := range fence.Grants {
 		if !grant.Rule.Async {
@@ -29,8 +29,6 @@ func (s *State) GetFenceTimeout(fence *Fence) (timeout time.Duration) {
 			tableTimeout := s.DroppedTimeouts[id]
 			if table := s.GetTable(id); table != nil {
 				tableTimeout = table.DeclareLostAfter
-			} else if s.GetClusterVersion() < api.ClusterVersion4 {
-				continue
 			}
 			if tableTimeout == 0 {
 				return 0
@@ -44,7 +42,7 @@ func (s *State) GetFenceTimeout(fence *Fence) (timeout time.Duration) {
 // retainFenceTimeout precedes the drop of table. It replaces DroppedTimeouts, which published states share, and omits
 // the tables that no grant lists any more.
 func (s *State) retainFenceTimeout(table *Table) {
-	if s.GetClusterVersion() < api.ClusterVersion4 || table.DeclareLostAfter == 0 {
+	if table.DeclareLostAfter == 0 {
 		return
 	}
 	grants := slices.Clone(s.Grants)

@@ -130,7 +130,7 @@ func (s *State) dropLostWriteTable(epoch uint64) {
 func (s *State) deleteLostWrites(epoch uint64) error {
 	check := s.FindLossCheck(epoch)
 	isAwaited := s.FindFence(epoch) != nil || (check != nil && len(check.Gateways) > 0)
-	if isAwaited && s.GetClusterVersion() >= api.ClusterVersion4 {
+	if isAwaited {
 		return fmt.Errorf("epoch %d still has a fence or awaits a gateway's report, and a further loss record would need its "+
 			"list: acknowledge it without --delete-writes", epoch)
 	}

@@ -8,7 +8,7 @@ import (
 
 // A merged write keeps its position, but survives only through its copy in a later epoch. The lift deletes the orphan
 // logs. If the next failover loses that copy, as under a PendingLoss, a record of the later epoch does not name the
-// write. So the state keeps each lifted merge until no fork can precede it. This needs api.ClusterVersion4.
+// write. So the state keeps each lifted merge until no fork can precede it.
 
 // LiftedMerge describes the merge of Epoch's fence, whose fork was AfterIndex.
 type LiftedMerge struct {

@@ -10,8 +10,7 @@ import (
 // A restarted node that met a rule alone may have rolled back without a trace on its own disk. Two others can still
 // show it: the gateway that has acknowledged a missing write, and a replica that holds one. The tables do not wait for
 // those that are unreachable, because every crash of such a node looks the same. A LossCheck keeps their evidence from
-// being deleted. It becomes a loss record if any appears, and a possible one if a gateway never reports. All of this
-// needs api.ClusterVersion4.
+// being deleted. It becomes a loss record if any appears, and a possible one if a gateway never reports.
 
 // LossCheck holds the Loss that is recorded if a gateway or a node reports a write above its AfterIndex.
 type LossCheck struct {
@@ -74,7 +73,7 @@ func (g *Grant) mayRestOnRollback(coverage Coverage) bool {
 // needsMergeAfterRestart reports whether a table grant needs a fence although its nodes have reported. After their
 // rollback only replicas hold their last committed writes, and a write in the history may have lost its decision.
 func (s *State) needsMergeAfterRestart(grant *Grant, coverage Coverage) bool {
-	return s.GetClusterVersion() >= api.ClusterVersion4 && grant.mayRestOnRollback(coverage)
+	return grant.mayRestOnRollback(coverage)
 }
 
 // newListedLoss returns a record whose list the gateways of epoch complete.
@@ -96,9 +95,6 @@ func (s *State) addLossCheck(check LossCheck) {
 // addFailoverChecks follows a failover, which trusts a restarted node that met a log grant alone. No other node can
 // have its writes, but the gateways may have acknowledged some.
 func (s *State) addFailoverChecks(coverage Coverage) {
-	if s.GetClusterVersion() < api.ClusterVersion4 {
-		return
-	}
 	s.fitLossChecks()
 	for _, start := range s.History[:len(s.History)-1] {
 		tables := s.listUnverifiedTables(start.Epoch, coverage)

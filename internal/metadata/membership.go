@@ -130,9 +130,7 @@ func (s *State) addMember(definition *Member) error {
 	if err != nil {
 		return err
 	}
-	if s.GetClusterVersion() >= api.ClusterVersion4 {
-		s.keepLeaderNames(previous)
-	}
+	s.keepLeaderNames(previous)
 	member.Learner = true
 	member.Joining = true
 	member.Adding = member.Role.IsVotingReplica()
@@ -241,7 +239,7 @@ func (s *State) canPromoteForRemoval(member *Member) bool {
 	isNamed := slices.ContainsFunc(s.ListOutdatedBaseRules(), func(rule scope.Rule) bool {
 		return rule.GetNodes().Contains(member.ID) && s.mayHaveAdmitted(rule)
 	})
-	return isNamed && s.GetVoters().Count() > 1 && s.GetClusterVersion() >= api.ClusterVersion4
+	return isNamed && s.GetVoters().Count() > 1
 }
 
 func (s *State) promoteMember(id *MemberIncarnation) error {

@@ -25,9 +25,6 @@ func TestLeavingMemberOfRestoredClusterIsNeverTheSecondVoter(t *testing.T) {
 	require.False(t, s.CanPromote(leaving), "one change of the quorum at a time")
 	require.NoError(t, s.confirmQuorum(&ConfirmQuorum{s.Epoch, s.PendingQuorumVersion}))
 	require.True(t, s.CanPromote(leaving))
-
-	s.ClusterVersion = api.ClusterVersion4 - 1
-	require.False(t, s.CanPromote(leaving), "a node of the previous release would ignore the promotion")
 }
 
 // Two of the five data nodes have joined, so no write was admitted, and a further removal is the way to a majority.

@@ -11,7 +11,7 @@ import (
 // So the fence records each orphan log that a node has offered, and no later leader gives its entries up without
 // that node's report or declare-lost.
 
-// SetOffers updates the Fence.Offers of FenceEpoch. It needs api.ClusterVersion4.
+// SetOffers updates the Fence.Offers of FenceEpoch.
 type SetOffers struct {
 	FenceEpoch uint64
 	Offers     []Offer

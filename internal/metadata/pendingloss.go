@@ -12,7 +12,7 @@ import (
 // for any number of torn reporters: a damaged last record looks like a torn one. Waiting cannot recover the write, so
 // the failover leaves a Loss with IsPossible. That record is pending while the fork can still drop, which is until the
 // next leader closes the earlier grants. It serves nothing before that. For a fenced table the record is pending until
-// the merge has ended. All of this needs api.ClusterVersion4.
+// the merge has ended.
 
 // PendingLoss says that Epoch's acknowledged writes above AfterIndex may be lost, on every table.
 type PendingLoss struct {
@@ -22,7 +22,7 @@ type PendingLoss struct {
 	DroppedWrites IndexRuns `json:",omitzero"`
 }
 
-// SetDroppedWrites replaces the PendingLoss.DroppedWrites of LossEpoch. It needs api.ClusterVersion4.
+// SetDroppedWrites replaces the PendingLoss.DroppedWrites of LossEpoch.
 type SetDroppedWrites struct {
 	LossEpoch uint64
 	Writes    IndexRuns `json:",omitzero"`
@@ -94,9 +94,6 @@ func (s *State) updatePendingLosses(previous History, fork uint64, coverage Cove
 // findDoubtfulEpoch returns the last epoch that has served, if unaccounted nodes and uncertain or torn reporters meet
 // one of its log grants. Otherwise it returns 0.
 func (s *State) findDoubtfulEpoch(coverage Coverage) uint64 {
-	if s.GetClusterVersion() < api.ClusterVersion4 {
-		return 0
-	}
 	epoch := s.Epoch
 	for i := range s.Grants {
 		epoch = min(epoch, s.Grants[i].Epoch)

@@ -12,7 +12,6 @@ import (
 
 // recordTornLogLosses follows a failover that cuts previous, the earlier history, at fork.
 func (s *State) recordTornLogLosses(previous History, fork uint64, coverage Coverage) {
-	isVersion4 := s.GetClusterVersion() >= api.ClusterVersion4
 	var lastEpoch uint64
 	for i := range s.Grants {
 		if grant := &s.Grants[i]; grant.IsLogGrant() && grant.FindSoleHolders()&coverage.Torn != 0 {
@@ -24,13 +23,13 @@ func (s *State) recordTornLogLosses(previous History, fork uint64, coverage Cove
 			continue
 		}
 		tables := s.listTablesWithoutTornFence(start.Epoch, coverage)
-		if fence := s.FindFence(start.Epoch); fence != nil && isVersion4 {
+		if fence := s.FindFence(start.Epoch); fence != nil {
 			fenced, tableCount := fence.GetTables(), len(tables)
 			tables = slices.DeleteFunc(tables, func(table api.TableID) bool { return slices.Contains(fenced, table) })
 			fence.HasPendingLoss = fence.HasPendingLoss || len(tables) < tableCount
 		}
 		if len(tables) > 0 {
-			s.Losses = append(s.Losses, Loss{Epoch: start.Epoch, AfterIndex: fork, Tables: tables, IsPossible: isVersion4})
+			s.Losses = append(s.Losses, Loss{Epoch: start.Epoch, AfterIndex: fork, Tables: tables, IsPossible: true})
 		}
 	}
 }

@@ -4,7 +4,7 @@ import "github.com/tervola/quorate/internal/api"
 
 // Images of a majority of an earlier, smaller membership can pass each other's disk checks. Their later Runs then exceed
 // every stamp that the other members know. So each promotion of an added member records which voters have stored the
-// membership that lists it. No later process can change that fact. It needs api.ClusterVersion4.
+// membership that lists it. No later process can change that fact.
 
 // MembershipHolders says that the control logs of Nodes hold the committed MembershipVersion Version.
 type MembershipHolders struct {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -13,9 +12,9 @@ import (
 // stays open until a majority of either topology holds those writes. Until then no leader takes the grant for half of the
 // data nodes, and the topology does not change again.
 
-// checkTopologyIdle refuses nothing below cluster version 4, because release 0.3.0 would apply the command.
+// checkTopologyIdle returns a retryable error while the base grant of an earlier topology may cover writes.
 func (s *State) checkTopologyIdle() error {
-	if s.GetClusterVersion() < api.ClusterVersion4 || !slices.ContainsFunc(s.ListOutdatedBaseRules(), s.mayHaveAdmitted) {
+	if !slices.ContainsFunc(s.ListOutdatedBaseRules(), s.mayHaveAdmitted) {
 		return nil
 	}
 	return retryableError{

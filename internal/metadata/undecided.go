@@ -13,7 +13,7 @@ type UndecidedWrites struct {
 	Count   int
 }
 
-// AddUndecided adds to the Fence.Undecided of FenceEpoch. It needs api.ClusterVersion4.
+// AddUndecided adds to the Fence.Undecided of FenceEpoch.
 type AddUndecided struct {
 	FenceEpoch uint64
 	UndecidedWrites

@@ -1,14 +1,11 @@
 package metadata
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/tervola/quorate/internal/api"
 )
 
 const maxPasswordHashBytes = 512
@@ -100,8 +97,6 @@ func (s *State) alterUser(change *User, passwordChange PasswordChange) error {
 func (s *State) resetPassword(reset *User) error {
 	id := xxh3.HashString(reset.PasswordHash) // The hash has a random salt.
 	switch user := s.FindUser(reset.Name); {
-	case s.GetClusterVersion() < api.ClusterVersion4:
-		return errors.New("this form of a password reset needs 'quorate upgrade finalize'")
 	case user == nil || user.Rights["*"] != "admin":
 		return fmt.Errorf("%q is no longer a user with the admin right on \"*\"", reset.Name)
 	case slices.Contains(s.PasswordResets, id) && user.PasswordHash == reset.PasswordHash:

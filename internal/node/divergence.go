@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
@@ -50,7 +49,7 @@ func (i *instance) reportDivergence() {
 		case err != nil:
 		case divergence.ClusterID == "":
 			return
-		case state.GetClusterVersion() < api.ClusterVersion4:
+		case state == nil:
 		case state.ClusterID != divergence.ClusterID:
 			return
 		default:

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/transport"
@@ -57,9 +56,7 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 	if state.ClusterVersion, err = c.waitUntilEmpty(ctx, addresses, len(state.Users) > 0); err != nil {
 		return "", err
 	}
-	if state.ClusterVersion >= api.ClusterVersion4 { // A node of release 0.3.0 starts at epoch 1, whatever it is sent.
-		state.Epoch = metadata.DrawRestoredEpoch(state.Epoch)
-	}
+	state.Epoch = metadata.DrawRestoredEpoch(state.Epoch)
 	if err := metadata.CheckLetterCase(nil, options.Members); err != nil {
 		return "", fmt.Errorf("nothing was initialized: %w", err)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
@@ -28,8 +27,7 @@ func RequestPasswordReset(dataDirectory, userName string, readPassword func() (s
 		return fmt.Errorf("%w; the node must be stopped", err)
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
-	user, err := findAdministrator(info.State, userName)
-	if err != nil {
+	if err := checkAdministrator(info.State, userName); err != nil {
 		return err
 	}
 	password, err := readPassword()
@@ -40,25 +38,21 @@ func RequestPasswordReset(dataDirectory, userName string, readPassword func() (s
 	if err != nil {
 		return err
 	}
-	reset := datadir.PasswordReset{User: userName, NewHash: hash}
-	if info.State.GetClusterVersion() < api.ClusterVersion4 {
-		reset.PreviousHash = user.PasswordHash
-	}
-	return directory.WritePasswordReset(reset)
+	return directory.WritePasswordReset(datadir.PasswordReset{User: userName, NewHash: hash})
 }
 
-func findAdministrator(state *metadata.State, name string) (*metadata.User, error) {
+func checkAdministrator(state *metadata.State, name string) error {
 	var names []string
 	for _, user := range state.Users {
 		if auth.Authorize(state, user.Name, auth.Admin, auth.AllTables) != nil {
 			continue
 		}
 		if user.Name == name {
-			return &user, nil
+			return nil
 		}
 		names = append(names, user.Name)
 	}
-	return nil, fmt.Errorf("%.80q is not a user with the admin right on %q: those are %q", name, auth.AllTables, names)
+	return fmt.Errorf("%.80q is not a user with the admin right on %q: those are %q", name, auth.AllTables, names)
 }
 
 // applyPasswordReset completes RequestPasswordReset.

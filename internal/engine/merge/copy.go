@@ -12,7 +12,6 @@ import (
 // An orphan without a decision may have been acknowledged by nodes that have since rolled back, or it may never have met
 // a step. As with an intent, the merge waits until those nodes have stored it, after which it has met the step in either
 // case. They cannot get an orphan by catching up, so the job relays the orphan log to them, and the next job merges it.
-// This needs api.ClusterVersion4.
 //
 // A copy may take any time on a slow link or disk, so elapsed time does not show that it is lost. A probe follows it on
 // the same connection, and a node gets no further pass until it has answered one.

@@ -112,8 +112,13 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
+// ProposeAsLeader applies the commands that only add to the fence, and records the others.
 func (f *fixture) ProposeAsLeader(command metadata.LeaderCommand) {
-	f.commands = append(f.commands, command)
+	if command.SetOffers == nil && command.AddUndecided == nil {
+		f.commands = append(f.commands, command)
+		return
+	}
+	*f.getFence() = metadata.ReplicatedState{State: f.state}.ApplyProposal(&metadata.Proposal{Leader: &command}).State.Fences[0]
 }
 
 func (f *fixture) getFence() *metadata.Fence { return &f.state.Fences[0] }

@@ -22,8 +22,7 @@ const (
 	KindCopyProbeReply                 // To the leader, once no earlier KindCopy is pending: the probe's Start.
 )
 
-// cleanStopFlag is Message.FollowsCleanStop in the first byte. CrashRecoveryEpoch then precedes the frames. It needs
-// api.ClusterVersion4.
+// cleanStopFlag is Message.FollowsCleanStop in the first byte. CrashRecoveryEpoch then precedes the frames.
 const cleanStopFlag = 0x80
 
 // Message is a message of the leader of Epoch, or to it.

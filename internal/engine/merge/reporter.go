@@ -29,7 +29,7 @@ type Reporter struct {
 // NewReporter returns a Reporter for view's leader.
 func NewReporter(h host.Host, disk storage.Log, view *metadata.View, inheritedStamps []metadata.Stamp) *Reporter {
 	template := Message{Epoch: view.State.Epoch, Incarnation: view.Incarnation, InheritedStamps: inheritedStamps}
-	template.FollowsCleanStop = view.FollowsCleanStop && view.State.GetClusterVersion() >= api.ClusterVersion4
+	template.FollowsCleanStop = view.FollowsCleanStop
 	template.CrashRecoveryEpoch = view.CrashRecoveryEpoch
 	return &Reporter{
 		host: h, disk: disk, leader: view.State.Leader, template: template, pendingReads: map[api.Position]bool{},

@@ -55,7 +55,7 @@ func TestFenceRecordsADoubtfulRuleBeforeItsUndecidedWriteIsMerged(t *testing.T) 
 	f.requireMerged(11)
 }
 
-// newTornSoleHolderFixture has an undecided orphan that needs oldLeader, at a version before api.ClusterVersion4.
+// newTornSoleHolderFixture has an undecided orphan that needs oldLeader.
 func newTornSoleHolderFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	grant, write := &f.getFence().Grants[0], newUndecidedWrite(11, nil)
@@ -67,41 +67,15 @@ func newTornSoleHolderFixture(t *testing.T) *fixture {
 	return f
 }
 
-func TestLiftAwaitsTheCopyOnATornSoleHolder(t *testing.T) {
-	// An earlier leader has merged the orphan if lastMerged is 11.
-	for _, lastMerged := range []uint64{0, 11} {
-		f := newTornSoleHolderFixture(t)
-		f.store.lastMerged = lastMerged
-		f.requireWait(oldLeader)
-		f.nodes[oldLeader].report.DurableIndex = f.getLastIndex(false)
-		f.requireLift(11, fencedTable)
-	}
-}
-
-func TestFinalizeDoesNotEndTheWaitForATornSoleHolder(t *testing.T) {
+// No read may show the orphan before it has met its floor.
+func TestOrphanIsMergedOnlyAfterItsTornSoleHolderHasStoredIt(t *testing.T) {
 	f := newTornSoleHolderFixture(t)
 	f.requireWait(oldLeader)
-	f.state.ClusterVersion, f.getFence().Offers = api.ClusterVersion4, map[api.NodeID]uint64{replica: 11}
-	f.merger.SetState(f.state)
-	f.getFence().Undecided = f.requireCommand().AddUndecided.UndecidedWrites
-	f.commands = nil
-	f.requireWait(oldLeader)
-	f.nodes[oldLeader].report.DurableIndex = f.getLastIndex(false)
+	f.requireMerged()
+
+	holder, source := &f.nodes[oldLeader], &f.nodes[replica]
+	holder.frames, holder.report.Orphans = source.frames, source.report.Orphans
 	f.requireLift(11, fencedTable)
-}
-
-func TestSuccessorAfterFinalizeAwaitsATornSoleHolder(t *testing.T) {
-	f := newTornSoleHolderFixture(t)
-	f.store.lastMerged = 11
-	f.state.ClusterVersion, f.getFence().Offers = api.ClusterVersion4, map[api.NodeID]uint64{replica: 11}
-	f.requireWait(oldLeader)
-}
-
-// An expected failure: see journal/bugs/f215-floor-before-finalize.md. Correct: no read shows the orphan, because it is
-// not merged before oldLeader has stored it.
-func TestKnownBugF215OrphanIsMergedBelowItsFloorBeforeFinalize(t *testing.T) {
-	f := newTornSoleHolderFixture(t)
-	f.requireWait(oldLeader)
 	f.requireMerged(11)
 }
 

@@ -68,41 +68,12 @@ func findAwaitedGroup(
 	return awaited
 }
 
-// findAwaitedSoleHolders returns the nodes of which one must store the merged entries before fence lifts. An orphan
-// without a decision is merged if its sole holder has a torn append. It meets its floor once that node has the copy.
-// From api.ClusterVersion4 on, the job's restarted nodes store the orphan before the merge: see advanceCopy. A job that
-// began before that version has none.
-func (m *Merger) findAwaitedSoleHolders(j *job, fence *metadata.Fence) (awaited api.NodeSet) {
-	if len(j.mergedUndecided) == 0 {
-		return 0
-	}
-	// An earlier leader's merged entries precede the epoch's first entry.
-	copyIndex := max(m.lastAppendedIndex, m.state.History[len(m.state.History)-1].FirstIndex)
-	var holders api.NodeSet
-	for node := range m.listReporters(fence).All() {
-		if m.reports[node].DurableIndex >= copyIndex {
-			holders = holders.With(node)
-		}
-	}
-	for i := range j.abandoned {
-		grant := &j.abandoned[i]
-		if soleHolders := grant.FindSoleHolders(); soleHolders&(holders|getDeclaredNodes(fence)) == 0 {
-			awaited |= soleHolders
-		}
-	}
-	if m.state.GetClusterVersion() >= api.ClusterVersion4 {
-		coverage := m.describeCoverage(fence)
-		awaited &= coverage.Accounted & coverage.Uncertain &^ j.restarted
-	}
-	return awaited
-}
-
 // proposeUndecided reports whether fence names every write that the job has merged without a decision, and otherwise
 // proposes them. A later leader could not name an intent that this one has resumed.
 func (m *Merger) proposeUndecided(now host.Time, fence *metadata.Fence, j *job) (isRecorded bool) {
 	count := len(j.mergedUndecided)
 	writes := metadata.UndecidedWrites{Indexes: j.mergedUndecided[:min(count, metadata.MaxUndecidedIndexes)], Count: count}
-	if count == 0 || m.state.GetClusterVersion() < api.ClusterVersion4 || fence.Undecided.Includes(writes) {
+	if count == 0 || fence.Undecided.Includes(writes) {
 		return true
 	}
 	if now >= j.undecidedRetryAt {

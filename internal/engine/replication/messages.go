@@ -82,7 +82,7 @@ type Confirm struct {
 	Echo host.Time
 	// HeardRelays have sent the replica a Shard since its last Confirm.
 	HeardRelays api.NodeSet
-	// PressurePercent is the replica's storage.Store.GetPressure. It is 0 from a release before 0.3.0.
+	// PressurePercent is the replica's storage.Store.GetPressure.
 	PressurePercent uint64
 	Diagnostics
 }

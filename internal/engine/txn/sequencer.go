@@ -164,9 +164,7 @@ func (s *Sequencer) SetState(state *metadata.State, getAwaited func(*metadata.Fe
 	previous := s.catalog
 	s.state, s.catalog = state, newCatalog(state, s.seed, getAwaited)
 	s.environment = evaluate.Environment{Epoch: state.Epoch, Refresher: overlayRefresher{s}}
-	if state.GetClusterVersion() >= api.ClusterVersion4 {
-		s.environment.Catalog = s.catalog.logged
-	}
+	s.environment.Catalog = s.catalog.logged
 	s.Scopes.setState(state)
 	s.Hints.setState(state.Epoch, s.catalog.logged.Fenced)
 	if previous == nil || !reflect.DeepEqual(previous.logged, s.catalog.logged) {

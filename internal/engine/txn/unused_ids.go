@@ -26,7 +26,7 @@ func (discardedResponses) AddResponse() *api.Response { return new(api.Response)
 
 func (c *catalog) addFlaggedTable(epoch uint64) {
 	definition := c.state.FindLostWriteTable(epoch)
-	if definition == nil || c.state.GetClusterVersion() < api.ClusterVersion4 {
+	if definition == nil {
 		return
 	}
 	c.flaggedTables = append(c.flaggedTables, definition.ID)

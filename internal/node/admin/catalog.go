@@ -87,9 +87,7 @@ func (c *call) attemptCreation(state *metadata.State, command metadata.Command) 
 	if table.ReplacesAfter, err = c.findReplacementPosition(state, table.Name); err != nil {
 		return change, err
 	}
-	if state.GetClusterVersion() >= api.ClusterVersion4 {
-		command.DropSequence = state.GetDropSequence()
-	}
+	command.DropSequence = state.GetDropSequence()
 	return c.commitCommand(table.Name, command)
 }
 

@@ -38,14 +38,3 @@ func TestCreationThatADropOvertakesIsPreparedAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, cluster.state.FindTable("events").ReplacesAfter)
 }
-
-func TestCreationThroughANodeThatMissedTheFinalizationIsPreparedAgain(t *testing.T) {
-	cluster := &overtakingCluster{newMockCluster(t), []metadata.Command{
-		{FinalizeUpgrade: api.ClusterVersion4}, {DropTable: "events"},
-	}}
-	cluster.state.ClusterVersion = api.FirstClusterVersion
-	handler := admin.New(cluster, slog.New(slog.DiscardHandler))
-	_, err := handler.Handle(t.Context(), "", api.AdminTableCreate, []byte(`{"name": "events"}`))
-	require.NoError(t, err)
-	require.NotZero(t, cluster.state.FindTable("events").ReplacesAfter)
-}

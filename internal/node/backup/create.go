@@ -210,7 +210,7 @@ func (b *storedBackup) checkIncrement(m *Manifest) error {
 // beginSnapshot opens a snapshot on the node, or finds the one of d.storedParts. base may be nil.
 func (d *download) beginSnapshot(ctx context.Context, base *storedBackup, release api.Release) (*Manifest, error) {
 	m := &Manifest{FormatVersion: formatVersion, CreatedAt: time.Now().UTC()}
-	request := BeginRequest{FormatVersion: formatVersion}
+	request := BeginRequest{FormatVersion: formatVersion, Release: release}
 	if base != nil {
 		request.Base = base.Checkpoint.Applied
 		m.Base = &BaseReference{base.store.GetBaseName(), request.Base}
@@ -219,10 +219,7 @@ func (d *download) beginSnapshot(ctx context.Context, base *storedBackup, releas
 		request.ResumeIDs = append(request.ResumeIDs, part.snapshotID)
 	}
 	request.ResumeIDs = slices.Compact(request.ResumeIDs)
-	reply, err := d.runAdmin.RunWithRelease(ctx, api.AdminBackupBegin, release, func(release api.Release) any {
-		request.Release = release
-		return request
-	})
+	reply, err := d.runAdmin(ctx, api.AdminBackupBegin, request)
 	if err != nil {
 		return nil, err
 	}

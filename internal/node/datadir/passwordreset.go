@@ -18,8 +18,8 @@ const (
 type PasswordReset struct {
 	Version int
 	User    string
-	// An old disk image must not repeat the change. From cluster version 4 the cluster records it, and PreviousHash is
-	// empty. Otherwise it applies only while the user has PreviousHash.
+	// PreviousHash is set only in a file that precedes cluster version 4. The change then applies only while the user has
+	// that hash, so that an old disk image cannot repeat it. Since that version, the control state records the change.
 	PreviousHash, NewHash string
 }
 

@@ -162,10 +162,8 @@ func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost api.Po
 	case isNewer:
 		return newSkipError("key %.128q of table %q has a newer put or delete at %v", first.Key, first.Table, replacedAt)
 	case first.Condition == api.IfVersion:
-	case r.state.GetClusterVersion() < api.ClusterVersion4:
-		first.Condition = api.IfExists
 	case lost.Epoch < r.state.UpgradeEpoch: // An earlier put has left no tombstone.
-		return newSkipError("key %.128q of table %q has changed since the loss, which precedes `upgrade finalize`, "+
+		return newSkipError("key %.128q of table %q has changed since the loss, which precedes cluster version 4, "+
 			"so it may have a newer put", first.Key, first.Table)
 	default:
 		first.Condition = api.IfLastReplaced

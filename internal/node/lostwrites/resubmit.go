@@ -69,9 +69,7 @@ func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.Resubmi
 		return page, err
 	}
 	r := &resubmitter{table: t, cluster: cluster, scope: []byte(cmp.Or(query.Scope, "majority"))}
-	if t.state.GetClusterVersion() >= api.ClusterVersion4 {
-		r.run = rand.Uint64()
-	}
+	r.run = rand.Uint64()
 	if r.resubmitted, err = t.readResubmissions(); err != nil {
 		return page, err
 	}
@@ -196,10 +194,8 @@ func (r *resubmitter) buildRequest(t *task) error {
 		return err
 	}
 	// The client may have repeated or cancelled the write. The leader waives Since if it knows that the ID is unused.
-	// The list shows a generated ID too, but before cluster version 4 Since would end every resubmission at the retention.
-	if !write.IsGenerated || r.state.GetClusterVersion() >= api.ClusterVersion4 {
-		request.Since = write.position
-	}
+	// That includes a generated ID, because the list shows it.
+	request.Since = write.position
 	mark := api.Operation{Condition: api.IfAbsent, Table: r.name, Key: write.encodeResubmissionKey(), Value: plan.Encode()}
 	request.Operations = append(plan.operations, mark)
 	t.request = request

@@ -103,8 +103,7 @@ func (a *Archiver) startDictionarySearch(ctx context.Context) dictionarySearch {
 		for err != nil && sleep.For(ctx, dictionaryRetryInterval) {
 			gap, err = a.archive.findDictionaryGap(ctx)
 		}
-		// Before cluster version 4, a node may not know ReadRequest.OmitsFrames.
-		if err != nil || len(gap.isMissing) == 0 || gap.last.GetCatalogSequence() == 0 {
+		if err != nil || len(gap.isMissing) == 0 {
 			return
 		}
 		nodes, closeNodes := a.connectAllNodes(ownNodes, gap.last)

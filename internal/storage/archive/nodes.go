@@ -31,10 +31,7 @@ type Node struct {
 }
 
 func (n Node) readBatch(ctx context.Context, clusterID string, request ReadRequest) (*batch, error) {
-	reply, err := n.RunAdmin.RunWithRelease(ctx, api.AdminArchiveRead, request.Release, func(release api.Release) any {
-		request.Release = release
-		return request
-	})
+	reply, err := n.RunAdmin(ctx, api.AdminArchiveRead, request)
 	if err != nil {
 		return nil, err
 	}

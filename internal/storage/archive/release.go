@@ -2,9 +2,7 @@ package archive
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -14,20 +12,8 @@ import (
 // releaseTimeout is how long after its last request an archiver counts as running. It polls many times a second.
 const releaseTimeout = 10 * time.Second
 
-// unnamedRelease is the release of a request that names none. A node of that release rejects the field.
+// unnamedRelease is the release of a request that names none.
 var unnamedRelease = api.Release{Version: "0.3.0", MaxClusterVersion: api.FirstClusterVersion}
-
-// RunWithRelease runs operation with the argument that newArgument returns for release. If the node does not
-// know the field "release", it repeats the operation with the zero release, which the argument must omit.
-func (run AdminFunc) RunWithRelease(
-	ctx context.Context, operation string, release api.Release, newArgument func(api.Release) any,
-) ([]byte, error) {
-	reply, err := run(ctx, operation, newArgument(release))
-	if err != nil && strings.Contains(err.Error(), `unknown field "release"`) {
-		return run(ctx, operation, newArgument(api.Release{}))
-	}
-	return reply, err
-}
 
 // CheckRelease fails if clusterVersion is too late for a command of release. An archiver or a backup encodes the control
 // state again, so one of an earlier release would store it without the fields that it does not know.

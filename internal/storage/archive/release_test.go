@@ -1,15 +1,12 @@
 package archive
 
 import (
-	"context"
-	"encoding/json"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/strictjson"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -37,32 +34,5 @@ func TestEarlierArchiverGetsNoCatalogAfterFinalization(t *testing.T) {
 		time.Sleep(time.Second)
 		require.ErrorIs(t, readBatch(api.Release{}), api.ErrUnsupportedVersion)
 		require.Equal(t, time.Now(), node.source.GetReadProgress().ReceivedAt, "the node must still retain the log")
-	})
-}
-
-func TestArchiverReadsFromNodesThatRejectItsRelease(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		for i, mock := range f.mocks {
-			f.nodes[i].RunAdmin = func(ctx context.Context, operation string, argument any) ([]byte, error) {
-				body, err := json.Marshal(argument)
-				if err != nil {
-					return nil, err
-				}
-				var earlierRequest struct {
-					After          *api.Position `json:"after"`
-					CatalogVersion uint64        `json:"catalog_version"`
-					ArchivedAt     time.Time     `json:"archived_at"`
-				}
-				if err := strictjson.Decode(body, &earlierRequest); err != nil {
-					return nil, err
-				}
-				return mock.runAdmin(ctx, operation, argument)
-			}
-		}
-		f.archiveFor(5 * time.Second)
-		last, err := f.ReadLastSegment(t.Context())
-		require.NoError(t, err)
-		require.NotNil(t, last)
-		require.GreaterOrEqual(t, last.GetLast().Index, uint64(baseIndex+50))
 	})
 }

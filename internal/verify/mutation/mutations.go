@@ -210,7 +210,6 @@ var mutations = []mutation{
 	forceCondition("lost_merge_is_a_loss", "metadata/liftedmerge.go", "s.History.Contains(merge.LastCopy)"),
 	forceCondition("clean_stop_keeps_crash", "engine/merge/merger.go", "report.CrashRecoveryEpoch <= fence.Epoch"),
 	{"receipt_decides_dependencies", "engine/merge/lift.go", "acknowledged[dependency] = true", "acknowledged[dependency] = false"},
-	disableCondition("dropped_orphan_is_a_loss", "engine/merge/lift.go", "checkedIndex < j.getSurvivingIndex()"),
 	disableCondition("other_holder_ends_exemption", "engine/merge/lift.go", "len(fence.ListUnverifiedGrants(others)) > 0"),
 	disableCondition("merge_copies_orphans", "engine/merge/copy.go", "grant[0].Rule.IsMetBy(holders|targets)"),
 	forceCondition("fence_awaits_copy", "engine/merge/copy.go", "j.copyRule.IsMetBy(holders)"),
