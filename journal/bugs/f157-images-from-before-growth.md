@@ -28,4 +28,4 @@ A node does not answer an unknown member before it has that member's membership.
 
 **Still open.** With their old configuration files the images serve until a member reaches them, for the reason given under F2. From reading, the same holds if an earlier member that missed the growth has kept running and ends their wait.
 Images from during the addition of a fifth data node were not covered either, until [F296](f296-images-from-an-addition.md).
-The expected failure is `TestKnownBugF157…` in `internal/control`.
+That is a limit of the fault model, which `TestFaultModelImagesOfAnEarlierClusterLeadUntilAMemberReachesThem` in `internal/control` asserts.

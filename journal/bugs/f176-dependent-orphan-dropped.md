@@ -37,4 +37,6 @@ A node of 0.3.0 stores no relayed orphan, so the merge still dropped such a writ
 
 **What remains** before `upgrade finalize`, if the acknowledging gateway has ended: no record if several nodes roll back, where the assumptions allow one, or if a merged write follows the dropped one.
 
-**Tests.** `TestReceiptDecidesTheWritesThatItHasReadBeforeFinalize`, `TestWriteWhoseOnlyDecisionIsRolledBackIsReportedBeforeFinalize`, and the expected failure `TestKnownBugF176ImagesOfAGroupDropAnOrphanSilentlyBeforeFinalize`. On real processes at version 3, both `ADD`s were lost in the one run before, and kept in the one run after.
+**Tests.** `TestReceiptDecidesTheWritesThatItHasReadBeforeFinalize`, `TestWriteWhoseOnlyDecisionIsRolledBackIsReportedBeforeFinalize`, and an expected failure of the rest. On real processes at version 3, both `ADD`s were lost in the one run before, and kept in the one run after.
+
+**Ended** with [cluster version 5](../cluster-version-5.md): no node runs at version 3. The loss record of that version is deleted, with the three tests above.

@@ -40,4 +40,4 @@ configuration file, or `node add`, and the new node's first start waits for that
 Until another node sends it a message, a1 has the same files and the same input in both. It must serve in the first, or no cluster of one member could restart. So it serves in the second.
 Its writes get no loss record where the cluster has used the same positions: a record names positions, and would call the cluster's own writes lost.
 
-The expected failure is `TestKnownBugF2…` in `internal/control`. [F157](f157-images-from-before-growth.md) is the same for several nodes.
+That is a limit of the fault model, which `TestFaultModelImageOfOnlyMemberLeadsUntilAMemberReachesIt` in `internal/control` asserts. [F157](f157-images-from-before-growth.md) is the same for several nodes.

@@ -13,4 +13,6 @@ The guarantees state the exception again. The oracle keeps its excuse for runs t
 
 **Cost.** The table stays fenced until that node has caught up, or is declared lost.
 
-**Tests.** `TestLiftAwaitsTheCopyOnATornSoleHolder`, and the expected failure `TestKnownBugF215OrphanIsMergedBelowItsFloorBeforeFinalize`. On real processes the bug showed in 5 of 8 runs before, and in none of 4 after.
+**Tests.** `TestLiftAwaitsTheCopyOnATornSoleHolder`, and an expected failure of the rest. On real processes the bug showed in 5 of 8 runs before, and in none of 4 after.
+
+**Ended** with [cluster version 5](../cluster-version-5.md). `findAwaitedSoleHolders` and the oracle's excuse are deleted. `TestOrphanIsMergedOnlyAfterItsTornSoleHolderHasStoredIt` replaces both tests.

@@ -10,4 +10,4 @@
 
 **Cost.** Such an `ADD` is skipped even if only `ADD`s have followed. One number in the control state.
 
-**Test.** `TestLossFromBeforeFinalizeAddsToNoChangedCounter` in `internal/node/lostwrites`.
+**Test.** `TestLossFromClusterVersion3AddsToNoChangedCounter` in `internal/node/lostwrites`.

@@ -34,4 +34,4 @@ Between 19 and 64 of each 100 runs tore some log. The rate on real disks was not
 A test demanded that nine torn logs leave no record of majority writes, which is this bug. `TestPowerLossRecordsAPossibleLossOfMajorityWritesOnlyIfItTearsAMajority` replaces it: none for four, one for five or nine.
 Two tests of weak rules now tear four logs instead of six or nine, with the same assertions. The oracle accepts torn logs of more nodes than may roll back as the cause of a record.
 
-**Still open.** Before `upgrade finalize` the loss stays silent (`TestKnownBugF253…` in the simulator), and so it does after the damage of [F262](f262-erased-last-records.md).
+At cluster version 3 the loss stayed silent. That ended with [cluster version 5](../cluster-version-5.md). The damage of [F262](f262-erased-last-records.md) is a limit of the fault model.

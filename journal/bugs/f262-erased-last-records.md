@@ -11,4 +11,4 @@
 **Why it has no fix.** Take a power loss just before those records were written, and one just after it that zeroes them. The files are equal, so a record in the second case is one after every power loss.
 Treating any nonzero bytes after the log's end as a tear would cover a partly zeroed record, but segments are reused and so hold earlier bytes there.
 
-**Test.** The expected failure `TestKnownBugF262ErasedLastRecordsOfAMajorityLeaveNoRecord` in the simulator.
+**Test.** `TestFaultModelErasedLastRecordsOfAMajorityLeaveNoRecord` in the simulator asserts this limit of the fault model.

@@ -13,4 +13,5 @@ The failover recorded a possible loss of the table from the fork on. The merge t
 
 **Tests.** `TestLossRecordOfATornSoleHolderOmitsAMergedWrite` scripts the case in the simulator.
 `TestSeedInWhichATornSoleHolderPrecedesAMerge` runs the seed, which a change of the protocol can make miss it.
-The expected failure is `TestKnownBugF273LossRecordNamesAMergedWriteBeforeFinalize`.
+
+**Ended** with [cluster version 5](../cluster-version-5.md): no node derives the records of version 3.

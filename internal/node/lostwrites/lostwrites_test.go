@@ -295,7 +295,7 @@ func TestAddIsSkippedIfItsClientMayHaveRepeatedIt(t *testing.T) {
 	require.Equal(t, [keyCount]string{"1", "1"}, c.listValues())
 }
 
-func TestLossFromBeforeFinalizeAddsToNoChangedCounter(t *testing.T) {
+func TestLossFromClusterVersion3AddsToNoChangedCounter(t *testing.T) {
 	c := newModelCluster()
 	c.state.ClusterVersion = api.ClusterVersion4 - 1
 	c.last = api.Position{Epoch: 2}

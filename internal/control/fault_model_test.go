@@ -9,9 +9,11 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// This expected failure asserts the wrong behaviour in journal/bugs/f2-sole-voter-image.md.
-// Correct: a1 gets no lease, because its disk is older than the cluster's membership.
-func TestKnownBugF2ImageOfOnlyMemberLeadsUntilAMemberReachesIt(t *testing.T) {
+// These tests assert limits of the fault model in docs/guide/guarantees.md. Images of a whole former cluster get the
+// same input as that cluster after a restart, which must serve.
+
+// See journal/bugs/f2-sole-voter-image.md.
+func TestFaultModelImageOfOnlyMemberLeadsUntilAMemberReachesIt(t *testing.T) {
 	c := startCluster(t, "a1", 1)
 	node := c.getNode("a1")
 	image := node.disk.Clone()
@@ -26,9 +28,8 @@ func TestKnownBugF2ImageOfOnlyMemberLeadsUntilAMemberReachesIt(t *testing.T) {
 	require.Positive(t, node.view.LeaseUntil)
 }
 
-// This expected failure asserts the wrong behaviour in journal/bugs/f157-images-from-before-growth.md.
-// Correct: no image gets a lease, because the three are a minority of the cluster's seven members.
-func TestKnownBugF157ImagesOfAnEarlierClusterLeadUntilAMemberReachesThem(t *testing.T) {
+// See journal/bugs/f157-images-from-before-growth.md.
+func TestFaultModelImagesOfAnEarlierClusterLeadUntilAMemberReachesThem(t *testing.T) {
 	const group = "a1 a2 a3"
 	c := startCluster(t, group, 1)
 	c.growAndRestoreImages(group, "b1 b2 c1 c2")
