@@ -69,3 +69,29 @@ closed loops although its demand is open. That is why `bench` recovered from sta
 My first test blocked the mock gateway and counted resends at the mock leader. The block also stops the gateway's loop, so no resend could have arrived,
 and the count would have asserted nothing. The limits are tested on the pool itself instead. The published recovery figures come from real go-redis
 ([overload](overload.md)); `--pool-size` has run only against mock gateways.
+
+## One generator
+
+Two more programs had their own connections, percentiles, cluster setup and readers of `/proc`: `tests/interfacebench` (1,647 lines) and the go-redis
+overload driver (615). Both are at bbe9588a.
+
+| Former mode | Now |
+|---|---|
+| `interfacebench timings` | `bench interfaces` |
+| `interfacebench floods` and `inputs` | `bench interference`. A flood is an input like any other, so it has a control run, and the other user is the real workload instead of four probes |
+| The overload driver | `bench run --pool-size`, with two new figures, `recovery` and the peak memory, and `--extra-puts` for large transactions |
+| Its slow readers | They were inputs already |
+
+Both new commands start their own cluster. The old `timings` dropped every named consumer of the cluster that it was given, which a shipped command must not do.
+
+**What was lost.** The imitation of go-redis's pools collapses less than the library. One machine at a load average of 50 to 60, a stall of 1 s at 70% of the capacity:
+
+| Shape | go-redis, one run | `bench`, two runs |
+|---|---|---|
+| 6,000 TLS connections on one router core | No recovery in 10 s | 8 s, 0 s |
+| Transactions of 128 puts, sent to a replica | 6 s | 9 s, 4 s |
+
+A likely cause is that `bench` backs off between failed dials, and keeps one dial per connection. I did not test that. So the expected failure of F69
+now uses the targets, 3 s and 5 s with TLS, instead of "no recovery in 10 s". A fix of F69 should also be checked with the old driver.
+
+The first TLS run failed in its setup: a busy router resets handshakes, and `bench` took that for a fatal error. It now dials again.

@@ -66,28 +66,22 @@ func (c *ScenarioCommand) Run(ctx context.Context) error {
 
 func (c *ScenarioCommand) runOnNewCluster(
 	ctx context.Context, schedule scenario.Schedule, load bench.Options,
-) (_ *scenario.Record, err error) {
-	directory, err := os.MkdirTemp("", "quorate-scenario-")
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	cluster, err := c.StartCluster(ctx, devcluster.Options{Directory: directory, NoProxy: c.NoProxy})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, cluster.Close()) }()
-	data := cli.BenchDataFlags{
-		Dir: directory, Workload: bench.WorkloadBooking, Keys: c.Keys, Sailings: scenarioSailingCount, Quiet: c.Quiet,
-	}
-	// Discovery would omit a node that the new leader has not heard yet.
-	for _, node := range cluster.GetManifest().GetDataNodes() {
-		data.Gateway = append(data.Gateway, node.Name+"="+node.ClientAddress)
-	}
-	if err := data.PrepareRun(ctx, &load); err != nil {
-		return nil, err
-	}
-	return scenario.Run(ctx, cluster, schedule, load)
+) (record *scenario.Record, err error) {
+	options := devcluster.Options{NoProxy: c.NoProxy}
+	err = c.UseTemporaryCluster(ctx, options, func(cluster *devcluster.Cluster, directory string) (err error) {
+		data := cli.BenchDataFlags{
+			Dir: directory, Workload: bench.WorkloadBooking, Keys: c.Keys, Sailings: scenarioSailingCount, Quiet: c.Quiet,
+		}
+		// Discovery would omit a node that the new leader has not heard yet.
+		for _, node := range cluster.GetManifest().GetDataNodes() {
+			data.Gateway = append(data.Gateway, node.Name+"="+node.ClientAddress)
+		}
+		if err = data.PrepareRun(ctx, &load); err == nil {
+			record, err = scenario.Run(ctx, cluster, schedule, load)
+		}
+		return err
+	})
+	return record, err
 }
 
 func (c *ScenarioCommand) writeTimeline(record *scenario.Record) error {

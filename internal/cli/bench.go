@@ -17,10 +17,12 @@ import (
 
 // BenchCommand is `quorate bench`.
 type BenchCommand struct {
-	Load      BenchRunCommand       `cmd:"" name:"run" default:"withargs" help:"Generate load, measure it and check the answers (the default)."`
-	Preload   BenchPreloadCommand   `cmd:"" help:"Write a workload's data set, as a run on several machines requires."`
-	Merge     BenchMergeCommand     `cmd:"" help:"Combine the --output files of the shards of one run."`
-	Generator BenchGeneratorCommand `cmd:"" hidden:""`
+	Load         BenchRunCommand          `cmd:"" name:"run" default:"withargs" help:"Generate load, measure it and check the answers (the default)."`
+	Preload      BenchPreloadCommand      `cmd:"" help:"Write a workload's data set, as a run on several machines requires."`
+	Merge        BenchMergeCommand        `cmd:"" help:"Combine the --output files of the shards of one run."`
+	Interfaces   BenchInterfacesCommand   `cmd:"" help:"Time each data command through RESP, HTTP, the Go client and the command line, on a new local cluster."`
+	Interference BenchInterferenceCommand `cmd:"" help:"Measure what one user's floods and slow connections cost another, on a new local cluster."`
+	Generator    BenchGeneratorCommand    `cmd:"" hidden:""`
 }
 
 // BenchDataFlags selects a cluster and a data set.
@@ -42,7 +44,7 @@ type BenchDataFlags struct {
 
 // BenchTrafficFlags describes the clients of a run.
 type BenchTrafficFlags struct {
-	Scope           string        `default:"strict" help:"Scope name or text for every write."`
+	Scope           string        `default:"${scope=strict}" help:"Scope name or text for every write."`
 	Connections     int           `default:"1000" help:"Number of TCP connections."`
 	Rate            float64       `default:"5000" help:"Writes per second, with Poisson arrivals."`
 	Burst           []string      `placeholder:"RATE@SPAN" help:"Another rate during SPAN = START[+LENGTH[/PERIOD]], such as 90000@10s+5s."`
@@ -52,6 +54,7 @@ type BenchTrafficFlags struct {
 	HotKeyShare     float64       `placeholder:"FRACTION" help:"Fraction of writes that go to one key."`
 	ColdKeyShare    float64       `placeholder:"FRACTION" help:"Fraction of reads, amendments and unconditional writes whose key is uniform over all preloaded rows."`
 	TTL             time.Duration `name:"ttl" help:"TTL of every unconditional write, in whole seconds (default: none)."`
+	ExtraPuts       int           `placeholder:"N" help:"Make each write of the put workload a transaction with N more puts of small values."`
 	ExcludeGateway  []string      `placeholder:"NODE" help:"Nodes that get no connections; leader and replica are accepted."`
 	FailoverTimeout time.Duration `default:"2500ms" help:"Time without a reply after which a connection resends through another gateway."`
 	Probes          bool          `negatable:"" default:"${probes=false}" help:"Share probes among a process's connections and leave a lagging gateway, as the Go client does. Otherwise each waits for --failover-timeout, as a stock Redis client does."`
@@ -116,6 +119,7 @@ func (f *BenchTrafficFlags) BuildTrafficSettings() (settings bench.Settings, err
 		HotKeyShare:      f.HotKeyShare,
 		ColdKeyShare:     f.ColdKeyShare,
 		TTL:              f.TTL,
+		ExtraPutCount:    f.ExtraPuts,
 		ConnectionCount:  f.Connections,
 		Rate:             f.Rate,
 		Bursts:           make([]bench.Burst, len(f.Burst)),
@@ -133,15 +137,18 @@ func (f *BenchTrafficFlags) BuildTrafficSettings() (settings bench.Settings, err
 }
 
 // PrepareRun fills in the cluster, the data set, the generator command and the replica check of options.
-func (f *BenchDataFlags) PrepareRun(ctx context.Context, options *bench.Options) error {
-	executable, err := os.Executable()
-	if err != nil {
+func (f *BenchDataFlags) PrepareRun(ctx context.Context, options *bench.Options) (err error) {
+	if options.GeneratorCommand, err = getGeneratorCommand(); err != nil {
 		return err
 	}
 	connected, err := f.discoverCluster(ctx, options)
-	options.GeneratorCommand = []string{executable, "bench", "generator"}
 	options.VerifyReplicas = func(ctx context.Context) (string, error) { return findReplicaDifference(ctx, connected) }
 	return err
+}
+
+func getGeneratorCommand() ([]string, error) {
+	executable, err := os.Executable()
+	return []string{executable, "bench", "generator"}, err
 }
 
 // discoverCluster fills in the cluster and the data set of options, and returns a client of that cluster.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -39,6 +40,22 @@ func (f *LocalClusterFlags) StartCluster(
 	options.Settings = f.Set
 	options.RouterCount = f.Routers
 	return devcluster.Start(ctx, options)
+}
+
+// UseTemporaryCluster calls use with a new cluster, which it then stops and deletes.
+func (f *LocalClusterFlags) UseTemporaryCluster(
+	ctx context.Context, options devcluster.Options, use func(cluster *devcluster.Cluster, directory string) error,
+) (err error) {
+	if options.Directory, err = os.MkdirTemp("", "quorate-cluster-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
+	cluster, err := f.StartCluster(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	return use(cluster, options.Directory)
 }
 
 // DevCommand is `quorate dev`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -75,6 +76,16 @@ func (c *connection) openStream(ctx context.Context, gatewayIndex int, timeout t
 	c.mutex.Unlock()
 	c.flushRequests()
 	return nil
+}
+
+// openFirstStream dials again after a reset, with which a busy gateway declines a TLS handshake.
+func (c *connection) openFirstStream(ctx context.Context) error {
+	for deadline := time.Now().Add(sessionRetryTimeout); ; sleep.For(ctx, retryDelay) {
+		err := c.openStream(ctx, c.firstGatewayIndex, sessionAttemptTimeout)
+		if !errors.Is(err, syscall.ECONNRESET) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // enqueueRequest adds a request that the next flushRequests sends.

@@ -77,7 +77,7 @@ func (d *dialer) openStream(
 	address, deadline := d.gateways[gatewayIndex].Address, time.Now().Add(timeout)
 	opened := &stream{}
 	options := dial.Options{
-		Dialer: net.Dialer{Deadline: deadline, KeepAlive: -1}, TLS: d.clientOptions.TLS,
+		Dialer: net.Dialer{Deadline: deadline, KeepAlive: -1, Control: prepareSocket}, TLS: d.clientOptions.TLS,
 		WrapSocket: func(dialed *net.TCPConn) net.Conn {
 			opened.socket = &socket{TCPConn: dialed}
 			return opened.socket

@@ -85,7 +85,7 @@ func (g *generator) openConnections(ctx context.Context, firstGateway int) (err 
 		c.index = i
 		c.pending.Grow(1)
 		group.Go(func() error {
-			if err := c.openStream(dialContext, c.firstGatewayIndex, sessionAttemptTimeout); err != nil {
+			if err := c.openFirstStream(dialContext); err != nil {
 				return fmt.Errorf("open connection %d of %d: %w%s", i+1, len(g.connections), err, suggestDialRemedy(err))
 			}
 			return nil

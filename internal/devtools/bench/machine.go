@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"context"
 	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/tervola/quorate/internal/base/sleep"
 )
 
 // Shard describes one generator machine during the measured part of a run.
@@ -30,10 +33,12 @@ type Usage struct {
 	Nodes map[string]NodeUsage `json:"nodes,omitempty"`
 }
 
-// NodeUsage is the mean CPU use and the final resident memory of a node's process.
+// NodeUsage is the mean CPU use and the resident memory of a node's process.
 type NodeUsage struct {
-	Cores         float64 `json:"cores"`
-	ResidentBytes int     `json:"resident_bytes"`
+	Cores float64 `json:"cores"`
+	// ResidentBytes is the last sample of the memory, and PeakResidentBytes the highest.
+	ResidentBytes     int `json:"resident_bytes"`
+	PeakResidentBytes int `json:"peak_resident_bytes"`
 }
 
 func describeShard(index, processCount int) Shard {
@@ -65,16 +70,36 @@ func takeUsageSnapshot(processIDs []int) *usageSnapshot {
 		snapshot.pressure = time.Duration(pressure.Some.Total) * time.Microsecond
 	}
 	for _, processID := range processIDs {
-		if process, err := fileSystem.Proc(processID); err == nil {
-			if stat, err := process.Stat(); err == nil {
-				snapshot.processes[processID] = stat
-			}
+		if stat, err := readProcessStat(processID); err == nil {
+			snapshot.processes[processID] = stat
 		}
 	}
 	return snapshot
 }
 
-func computeUsage(before, after *usageSnapshot, generatorIDs []int, nodeIDs map[string]int) *Usage {
+func readProcessStat(processID int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
+// samplePeakMemory returns the highest resident memory of each process until end, by its name.
+func samplePeakMemory(ctx context.Context, processIDs map[string]int, end time.Time) map[string]int {
+	peakBytes := map[string]int{}
+	for time.Until(end) > IntervalLength && sleep.For(ctx, IntervalLength) {
+		for name, processID := range processIDs {
+			if stat, err := readProcessStat(processID); err == nil {
+				peakBytes[name] = max(peakBytes[name], stat.ResidentMemory())
+			}
+		}
+	}
+	sleep.Until(ctx, end)
+	return peakBytes
+}
+
+func computeUsage(before, after *usageSnapshot, generatorIDs []int, nodeIDs, peakBytes map[string]int) *Usage {
 	if before == nil || after == nil {
 		return nil
 	}
@@ -96,7 +121,9 @@ func computeUsage(before, after *usageSnapshot, generatorIDs []int, nodeIDs map[
 	}
 	for name, processID := range nodeIDs {
 		if stat, running := after.processes[processID]; running {
-			usage.Nodes[name] = NodeUsage{computeCores(processID), stat.ResidentMemory()}
+			usage.Nodes[name] = NodeUsage{
+				computeCores(processID), stat.ResidentMemory(), max(peakBytes[name], stat.ResidentMemory()),
+			}
 		}
 	}
 	return usage

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -78,6 +79,7 @@ func (r *Report) addSpans(label string, spans []SpanSummary) {
 		r.AddRow(label, "%s from %g s to %g s: %d degraded receipts, %d by timeout", span.Name, span.Start, span.End,
 			span.DegradedCount, span.TimeoutCount)
 		r.addFigures("  ", &span.WriteFigures)
+		r.AddRow("  recovery", "%v", span.Recovery)
 	}
 }
 
@@ -105,10 +107,11 @@ func (r *Report) addShard(shard Shard, shardCount int) {
 		usage.BusyCores, usage.GeneratorCores, usage.StealPercent, usage.PressurePercent)
 	var nodes []string
 	for _, name := range slices.Sorted(maps.Keys(usage.Nodes)) {
-		nodes = append(nodes, fmt.Sprintf("%s %.2f/%d", name, usage.Nodes[name].Cores, usage.Nodes[name].ResidentBytes>>20))
+		node := usage.Nodes[name]
+		nodes = append(nodes, fmt.Sprintf("%s %.2f/%d", name, node.Cores, node.PeakResidentBytes>>20))
 	}
 	if len(nodes) > 0 {
-		r.AddRow("  node cores/MiB", "%s", strings.Join(nodes, ", "))
+		r.AddRow("  node cores/peak MiB", "%s", strings.Join(nodes, ", "))
 	}
 }
 
@@ -128,6 +131,16 @@ func (r *Report) addCheck(check Check) {
 	for _, example := range check.Examples {
 		r.AddRow("  violation", "%s", example)
 	}
+}
+
+func writeTableHeader(output io.Writer, names []string) {
+	writeTableRow(output, names)
+	writeTableRow(output, slices.Repeat([]string{"---"}, len(names)))
+}
+
+// writeTableRow writes one row of a Markdown table.
+func writeTableRow(output io.Writer, cells []string) {
+	fmt.Fprintf(output, "| %s |\n", strings.Join(cells, " | "))
 }
 
 func formatRate(rate float64) string { return fmt.Sprintf("%.0f writes/s", rate) }

@@ -28,6 +28,7 @@ const (
 // Key prefixes. The benchmark touches no key that does not start with "bench:".
 const (
 	putKeyPrefix      = "bench:key:"
+	extraKeyPrefix    = "bench:extra:"
 	bookingKeyPrefix  = "bench:booking:"
 	shipmentKeyPrefix = "bench:shipment:"
 	sailingKeyPrefix  = "bench:sailing:"
@@ -57,8 +58,9 @@ type schema struct {
 	bookings, sailings, events string
 	scope                      string
 	hasUUIDKeys                bool
-	// ttl is Settings.TTL.
-	ttl time.Duration
+	// ttl and extraPutCount are those of Settings.
+	ttl           time.Duration
+	extraPutCount int
 	// appendValue appends the value that a document determines.
 	appendValue func(document, []byte) []byte
 }
@@ -68,6 +70,7 @@ func newSchema(settings *Settings) *schema {
 	s := &schema{
 		bookings: prefix + "bookings", sailings: prefix + "sailings", events: prefix + "events",
 		scope: settings.Scope, hasUUIDKeys: settings.UUIDKeys, ttl: settings.TTL, appendValue: document.appendJSON,
+		extraPutCount: settings.ExtraPutCount,
 	}
 	if settings.Incompressible {
 		s.appendValue = document.appendRandom
@@ -82,6 +85,9 @@ func (s *schema) appendRequest(buffer []byte, r *request) []byte {
 	}
 	switch r.kind {
 	case kindPut, kindTrack:
+		if s.extraPutCount > 0 {
+			return s.appendPutTransaction(resp.AppendArrayHeader(buffer, 9+4*s.extraPutCount+flagCount), r)
+		}
 		if s.ttl == 0 {
 			return s.appendOptions(s.appendPut(resp.AppendArrayHeader(buffer, 8+flagCount), r), r)
 		}
@@ -101,6 +107,18 @@ func (s *schema) appendRequest(buffer []byte, r *request) []byte {
 	default:
 		return s.appendGet(buffer, r)
 	}
+}
+
+// appendPutTransaction appends 9 arguments, and 4 for each extra put. No check reads the extra keys.
+func (s *schema) appendPutTransaction(buffer []byte, r *request) []byte {
+	buffer = s.appendPut(s.appendOptions(resp.AppendBulk(buffer, "TXN"), r), r)
+	for offset := range uint64(s.extraPutCount) {
+		var key [32]byte
+		buffer = resp.AppendBulk(resp.AppendBulk(buffer, "PUT"), s.bookings)
+		buffer = resp.AppendBulk(buffer, appendHex(append(key[:0], extraKeyPrefix...), r.keyID+offset))
+		buffer = resp.AppendBulk(buffer, "confirmed")
+	}
+	return buffer
 }
 
 // appendGet appends a GET of the key that r reads or writes.

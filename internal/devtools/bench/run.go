@@ -266,8 +266,8 @@ func (c *coordinator) measureUsage(ctx context.Context, timeZero time.Time) {
 	processIDs := append(slices.Collect(maps.Values(c.NodeProcessIDs)), generatorIDs...)
 	sleep.Until(ctx, timeZero)
 	before := takeUsageSnapshot(processIDs)
-	sleep.Until(ctx, timeZero.Add(c.Duration))
-	c.shard.Usage = computeUsage(before, takeUsageSnapshot(processIDs), generatorIDs, c.NodeProcessIDs)
+	peakBytes := samplePeakMemory(ctx, c.NodeProcessIDs, timeZero.Add(c.Duration))
+	c.shard.Usage = computeUsage(before, takeUsageSnapshot(processIDs), generatorIDs, c.NodeProcessIDs, peakBytes)
 }
 
 func (c *coordinator) handleMessage(message *generatorMessage) {

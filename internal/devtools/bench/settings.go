@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // Workload names.
@@ -63,6 +65,8 @@ type Settings struct {
 	ColdKeyShare float64 `json:"cold_key_share,omitempty"`
 	// TTL, if positive, is sent with every unconditional write.
 	TTL time.Duration `json:"ttl_ns,omitempty"`
+	// ExtraPutCount makes each write of the put workload a transaction with that many more puts of small values.
+	ExtraPutCount int `json:"extra_put_count,omitempty"`
 	// HotKeyShare is the fraction of writes that is redirected to one key: a PUT of one key, or a
 	// booking on one sailing.
 	HotKeyShare float64 `json:"hot_key_share"`
@@ -99,6 +103,10 @@ func (s *Settings) Validate() error {
 	requireValid(s.HotKeyShare >= 0 && s.HotKeyShare <= 1, "hot key share is %v; expected 0 to 1", s.HotKeyShare)
 	requireValid(s.ColdKeyShare >= 0 && s.ColdKeyShare <= 1, "cold key share is %v; expected 0 to 1", s.ColdKeyShare)
 	requireValid(s.TTL >= 0 && s.TTL%time.Second == 0, "TTL is %v; expected 0 or more whole seconds", s.TTL)
+	requireValid(s.ExtraPutCount >= 0 && s.ExtraPutCount < api.MaxOperations, "extra put count is %d; expected 0 to %d",
+		s.ExtraPutCount, api.MaxOperations-1)
+	requireValid(s.ExtraPutCount == 0 || (s.Workload == WorkloadPut && s.TTL == 0),
+		"extra puts need the put workload without a TTL, but workload is %q and TTL is %v", s.Workload, s.TTL)
 	requireValid(s.ConnectionCount > 0, "connection count is %d; expected at least 1", s.ConnectionCount)
 	requireValid(s.PipelineDepth >= 0 && s.PipelineDepth <= maxPipelineDepth, "pipeline depth is %d; expected 0 to %d",
 		s.PipelineDepth, maxPipelineDepth)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -66,6 +67,8 @@ type SpanSummary struct {
 	Name  string  `json:"name"`
 	Start float64 `json:"start_s"`
 	End   float64 `json:"end_s"`
+	// Recovery is the time from End until the writes that are due succeed again. See findRecovery.
+	Recovery Millis `json:"recovery_ms"`
 	WriteFigures
 }
 
@@ -147,7 +150,8 @@ func (m *Measurements) summarizeBursts(settings *Settings) []SpanSummary {
 		for _, span := range burst.listOccurrences(settings.Duration) {
 			end := span.Start + span.Length
 			summaries = append(summaries, SpanSummary{
-				formatRate(burst.Rate), span.Start.Seconds(), end.Seconds(), m.ComputeFigures(span.Start, end),
+				formatRate(burst.Rate), span.Start.Seconds(), end.Seconds(), m.findRecovery(end, end+settings.RecoveryTime),
+				m.ComputeFigures(span.Start, end),
 			})
 		}
 	}
@@ -171,10 +175,29 @@ func (m *Measurements) summarizeFaults(settings *Settings) []SpanSummary {
 			limit = max(end, min(limit, occurrences[i+next].Start-IntervalLength))
 		}
 		summaries = append(summaries, SpanSummary{
-			fault.String(), fault.Start.Seconds(), end.Seconds(), m.ComputeFigures(fault.Start-windowLength, limit),
+			fault.String(), fault.Start.Seconds(), end.Seconds(), m.findRecovery(end, limit),
+			m.ComputeFigures(fault.Start-windowLength, limit),
 		})
 	}
 	return summaries
+}
+
+// findRecovery returns the whole seconds after from until every later second before limit has recoveredShare of
+// successful writes. It is infinite if the last of those seconds has less.
+func (m *Measurements) findRecovery(from, limit time.Duration) (recovery Millis) {
+	const recoveredShare = 0.95
+	first, end := int((from+IntervalLength-1)/IntervalLength), min(int(limit/IntervalLength), len(m.Intervals))
+	for next := first + windowIntervals; next <= end; next += windowIntervals {
+		latencies := sumIntervals(m.Intervals[next-windowIntervals : next]).combineLatencies()
+		if computeRatio(int64(latencies[infiniteBin]), latencies.countSamples()) <= 1-recoveredShare {
+			continue
+		}
+		if next+windowIntervals > end {
+			return Millis(math.Inf(1))
+		}
+		recovery = Millis((next - first) * intervalMillis)
+	}
+	return recovery
 }
 
 // ComputeFigures covers the intervals that intersect [from, to).

@@ -121,3 +121,20 @@ func TestClockOffsetDoesNotShortenTheMergedGap(t *testing.T) {
 	require.NoError(t, err)
 	assert.InDelta(t, 298, float64(merged.Summary.LongestWriteGap), 0)
 }
+
+func TestRecoveryEndsWithTheLastFailingSecond(t *testing.T) {
+	measure := func(failingSeconds ...int) Millis {
+		measurements := newMeasurements(10 * time.Second)
+		for i := range measurements.Intervals {
+			failedCount := uint32(4)
+			if slices.Contains(failingSeconds, i/windowIntervals) {
+				failedCount = 6
+			}
+			measurements.Intervals[i].Surviving = Histogram{1000: 100 - failedCount, infiniteBin: failedCount}
+		}
+		return measurements.findRecovery(2*time.Second, 8*time.Second)
+	}
+	assert.Zero(t, measure(0, 1, 8))
+	assert.InDelta(t, 4000, float64(measure(2, 5)), 0)
+	assert.True(t, measure(7).IsInfinite())
+}

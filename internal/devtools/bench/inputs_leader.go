@@ -1,7 +1,6 @@
-package main
+package bench
 
 import (
-	"bufio"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -9,38 +8,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/tervola/quorate/internal/codec/resp"
 )
-
-// largeKey has a value of 1 MiB once a client of pipelineCommands has started.
-const largeKey = "large"
-
-// pipelineCommands returns a client of writerUser that sends depth commands at a time, whatever the replies.
-func pipelineCommands(depth int, buildCommand func(*inputTarget) []string) func(*inputTarget, *connection) error {
-	return func(t *inputTarget, socket *connection) error {
-		err := socket.logIn(writerUser)
-		if err == nil {
-			err = socket.runCommand("PUT", idleTable, largeKey, largeValue, "SCOPE", "majority")
-		}
-		for source := bufio.NewReader(socket); err == nil; {
-			var text []byte
-			for range depth {
-				text = resp.AppendCommand(text, buildCommand(t)...)
-			}
-			_, err = socket.Write(text)
-			for count := 0; err == nil && count < depth; count++ {
-				_, err = discardReply(source)
-			}
-		}
-		return err
-	}
-}
 
 // buildWeakPut cycles through 5,000 scopes, with as many rules as seven sets of three groups allow. Those that
 // the leader alone meets are invalid, because ASYNC is no fallback for them.
-func buildWeakPut(t *inputTarget) []string {
-	number := t.serial.Add(1) % 5000
+func buildWeakPut(t *interference) []string {
+	number := t.drawSerial() % 5000
 	var terms []string
 	for i, groups := range []string{"(a)", "(b)", "(c)", "(a, b)", "(a, c)", "(b, c)", "CLUSTER"} {
 		if (number%127+1)>>i&1 != 0 {
@@ -51,11 +24,11 @@ func buildWeakPut(t *inputTarget) []string {
 	return []string{"PUT", idleTable, "weak", "v", "SCOPE", scope}
 }
 
-func buildLargeAdd(*inputTarget) []string {
-	return []string{"ADD", idleTable, largeKey, "1", "SCOPE", "majority", "ID", rand.Text()}
+func buildLargeAdd(*interference) []string {
+	return []string{"ADD", largeTable, largeKey, "1", "SCOPE", "majority", "ID", rand.Text()}
 }
 
-func buildHeldAwait(t *inputTarget) []string {
+func buildWaitingAwait(t *interference) []string {
 	return []string{"AWAIT", t.position, "SCOPE", "ALL CLUSTER ABORT ON (timeout=60s)"}
 }
 
@@ -64,10 +37,10 @@ func buildHeldAwait(t *inputTarget) []string {
 const waitingKeyCount, overwriteCount, overwriteInterval = 30, 2, 100 * time.Millisecond
 
 // overwriteWaitingKeys writes keys under a scope that needs the paused replica, and then pairs of any client's keys.
-func overwriteWaitingKeys(clientCount int) func(*inputTarget, *connection) error {
+func overwriteWaitingKeys(clientCount int) inputClient {
 	var serial atomic.Int64
 	keyCount := clientCount * waitingKeyCount
-	return func(_ *inputTarget, socket *connection) error {
+	return func(_ *interference, socket *plainConnection) error {
 		err := socket.logIn(writerUser)
 		go func() { _, _ = io.Copy(io.Discard, socket) }()
 		for count := 0; err == nil && count < waitingKeyCount; count++ {
@@ -91,9 +64,9 @@ func overwriteWaitingKeys(clientCount int) func(*inputTarget, *connection) error
 // listLeaderInputs returns the inputs whose work or memory falls on the write leader.
 func listLeaderInputs() []input {
 	return []input{
-		{"1,000 pipelined ADDs on 1 MiB", 10, getClientAddress, pipelineCommands(1000, buildLargeAdd)},
-		{"5,000 distinct weak scopes", 5, getClientAddress, pipelineCommands(1000, buildWeakPut)},
-		{"1,000 held AWAITs each" + pausedSuffix, 100, getClientAddress, pipelineCommands(1000, buildHeldAwait)},
+		{"1,000 pipelined ADDs on 1 MiB", 10, getClientAddress, pipelineCommands(writerUser, 1000, buildLargeAdd)},
+		{"5,000 distinct weak scopes", 5, getClientAddress, pipelineCommands(writerUser, 1000, buildWeakPut)},
+		{"1,000 waiting AWAITs each" + pausedSuffix, 100, getClientAddress, pipelineCommands(writerUser, 1000, buildWaitingAwait)},
 		{"Overwrites of 3,000 waiting keys" + pausedSuffix, 100, getClientAddress, overwriteWaitingKeys(100)},
 	}
 }

@@ -1,4 +1,4 @@
-package main
+package bench
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/base/sleep"
-	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 const (
@@ -22,18 +21,18 @@ const (
 // inputProbe is another client's request to the node or router that gets the input. Each one uses a new connection.
 type inputProbe struct {
 	name string
-	run  func(ctx context.Context, t *inputTarget) error
+	run  func(ctx context.Context, t *interference) error
 }
 
 var inputProbes = []inputProbe{
 	{"First login", probeLogin}, {"PUT 1 MiB", probeLargePut}, {"/readyz", probeReadiness}, {"Feed delay", probeFeed},
 }
 
-func (t *inputTarget) createNewUsers(ctx context.Context) error {
+func (t *interference) createNewUsers(ctx context.Context) error {
 	t.newUsers = nil
 	for range newUserCount {
-		name := fmt.Sprint("new", t.serial.Add(1))
-		if _, err := t.client.CreateUser(ctx, client.User{Name: name, Password: password}); err != nil {
+		name := fmt.Sprint("new", t.drawSerial())
+		if _, err := t.client.CreateUser(ctx, client.User{Name: name, Password: testPassword}); err != nil {
 			return err
 		}
 		t.newUsers = append(t.newUsers, name)
@@ -41,38 +40,35 @@ func (t *inputTarget) createNewUsers(ctx context.Context) error {
 	return nil
 }
 
-func (t *inputTarget) connectAs(ctx context.Context, user string) (*connection, error) {
-	socket, err := dialNode(ctx, t.entry.ClientAddress)
+func (t *interference) connectAs(ctx context.Context, user string) (*plainConnection, error) {
+	socket, err := dialPlain(ctx, t.entry.ClientAddress)
 	if err != nil {
 		return nil, err
 	}
 	return socket, socket.logIn(user)
 }
 
-func probeLogin(ctx context.Context, t *inputTarget) error {
+func probeLogin(ctx context.Context, t *interference) error {
 	user := t.newUsers[0]
 	t.newUsers = append(t.newUsers[1:], user)
 	_, err := t.connectAs(ctx, user)
 	return err
 }
 
-func probeLargePut(ctx context.Context, t *inputTarget) error {
+func probeLargePut(ctx context.Context, t *interference) error {
 	socket, err := t.connectAs(ctx, mainUser)
 	if err != nil {
 		return err
 	}
-	if err := socket.sendCommand([]string{"PUT", largeProbeTable, "probe", largeValue}); err != nil {
+	reply, err := socket.runCommand("PUT", largeProbeTable, "probe", getLargeValue())
+	if err != nil {
 		return err
-	}
-	reply, err := socket.reader.ReadValue()
-	if err != nil || reply.Type == resp.TypeError {
-		return errors.Join(err, errors.New(reply.GetText()))
 	}
 	t.probeCursor.Store(new(reply.GetField("position").GetText()))
 	return nil
 }
 
-func probeReadiness(ctx context.Context, t *inputTarget) error {
+func probeReadiness(ctx context.Context, t *interference) error {
 	_, err := fetchPage(ctx, t.entry.HTTPAddress, "/readyz")
 	return err
 }
@@ -95,7 +91,7 @@ func fetchPage(ctx context.Context, address, path string) ([]byte, error) {
 }
 
 // probeFeed writes a key, and waits until the feed has it.
-func probeFeed(ctx context.Context, t *inputTarget) error {
+func probeFeed(ctx context.Context, t *interference) error {
 	socket, err := t.connectAs(ctx, mainUser)
 	if err != nil {
 		return err
@@ -109,20 +105,8 @@ func probeFeed(ctx context.Context, t *inputTarget) error {
 	return err
 }
 
-// readChanges returns the next cursor.
-func (c *connection) readChanges(cursor, tableName string) (string, error) {
-	if err := c.sendCommand([]string{"CHANGES", cursor, "TABLE", tableName, "BLOCK", "30000"}); err != nil {
-		return "", err
-	}
-	reply, err := c.reader.ReadValue()
-	if err != nil || reply.Type == resp.TypeError {
-		return "", errors.Join(err, errors.New(reply.GetText()))
-	}
-	return reply.GetField("next").GetText(), nil
-}
-
 // repeat returns the longest duration until ctx ends, and the errors.
-func (p inputProbe) repeat(ctx context.Context, t *inputTarget) (longest time.Duration, failures []error) {
+func (p inputProbe) repeat(ctx context.Context, t *interference) (longest time.Duration, failures []error) {
 	for sleep.For(ctx, inputProbeInterval) {
 		attemptContext, cancel := context.WithCancel(ctx)
 		start := time.Now()

@@ -1,4 +1,4 @@
-package main
+package bench
 
 import (
 	"bytes"
@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
 // Each interface repeats a request for timingDuration, and at least minTimingCount times.
@@ -57,23 +58,23 @@ func listArguments(template []string) []string {
 	return slices.Replace(slices.Clone(template), index, index+1, rand.Text())
 }
 
-func (t *target) listTimingCases(ctx context.Context, cursor client.Position, snapshot string) []timingCase {
+func (t *interfaceTimer) listTimingCases(ctx context.Context, cursor client.Position, snapshot string) []timingCase {
 	smallKey, largeKey, after := getSmallKey(1), getLargeKey(1), cursor.String()
 	newPutCase := func(name, key, value string) timingCase {
 		data := []byte(value)
-		return timingCase{name, []string{"PUT", table, key, value}, object{"table": table, "key": key, "value": value},
-			func() error { return discardResult(t.client.Put(ctx, table, key, data)) }, "put bookings " + key + " -", value}
+		return timingCase{name, []string{"PUT", testTable, key, value}, object{"table": testTable, "key": key, "value": value},
+			func() error { return discardResult(t.client.Put(ctx, testTable, key, data)) }, "put rows " + key + " -", value}
 	}
 	newGetCall := func(key string, options client.ReadOptions) func() error {
-		return func() error { return discardResult(t.client.Get(ctx, table, key, options)) }
+		return func() error { return discardResult(t.client.Get(ctx, testTable, key, options)) }
 	}
 	newRangeCase := func(name, start string, limit int) timingCase {
-		query := client.RangeQuery{Table: table, Start: start, Limit: limit}
-		return timingCase{name, []string{"RANGE", table, start, "", "LIMIT", strconv.Itoa(limit)}, object{
-			"table": table, "start": start, "limit": limit,
+		query := client.RangeQuery{Table: testTable, Start: start, Limit: limit}
+		return timingCase{name, []string{"RANGE", testTable, start, "", "LIMIT", strconv.Itoa(limit)}, object{
+			"table": testTable, "start": start, "limit": limit,
 		},
 			func() error { return discardResult(t.client.GetRange(ctx, query)) },
-			fmt.Sprintf("range bookings %s --limit %d", start, limit), ""}
+			fmt.Sprintf("range rows %s --limit %d", start, limit), ""}
 	}
 	newChangesCase := func(name string, limit int) timingCase {
 		query := client.ChangesQuery{After: cursor, Limit: limit}
@@ -84,16 +85,16 @@ func (t *target) listTimingCases(ctx context.Context, cursor client.Position, sn
 			fmt.Sprintf("changes %s --limit %d", after, limit), ""}
 	}
 	newRangeAtCase := func(name string, limit int) timingCase {
-		query := client.RangeQuery{Table: table, Start: smallKey, Limit: limit, ReadOptions: client.ReadOptions{At: snapshot}}
+		query := client.RangeQuery{Table: testTable, Start: smallKey, Limit: limit, ReadOptions: client.ReadOptions{At: snapshot}}
 		timing := newRangeCase(name, smallKey, limit)
 		timing.callClient = func() error { return discardResult(t.client.GetRange(ctx, query)) }
 		return timing.withOption([]string{"AT", snapshot}, "at", snapshot, "--at "+snapshot)
 	}
 	newGetAtCase := func(name, key string) timingCase {
-		return timingCase{name, []string{"GET", table, key, "AT", snapshot}, object{
-			"table": table, "key": key, "at": snapshot,
+		return timingCase{name, []string{"GET", testTable, key, "AT", snapshot}, object{
+			"table": testTable, "key": key, "at": snapshot,
 		},
-			newGetCall(key, client.ReadOptions{At: snapshot}), "get --at " + snapshot + " bookings " + key, ""}
+			newGetCall(key, client.ReadOptions{At: snapshot}), "get --at " + snapshot + " rows " + key, ""}
 	}
 	// The consumer stays at cursor, so each request reads its row but saves none.
 	newConsumerCase := func(name string, limit int) timingCase {
@@ -105,7 +106,7 @@ func (t *target) listTimingCases(ctx context.Context, cursor client.Position, sn
 		return timing
 	}
 	newReplaceCase := func(name, key, value string) timingCase {
-		operation := client.Put(table, key, []byte(value)).IfExists()
+		operation := client.Put(testTable, key, []byte(value)).IfExists()
 		timing := newPutCase(name, key, value).withOption([]string{"IFEXISTS", "ID", uniqueText}, "if_exists", true,
 			"--if-exists")
 		timing.httpBody["id"] = uniqueText
@@ -114,21 +115,21 @@ func (t *target) listTimingCases(ctx context.Context, cursor client.Position, sn
 	}
 	puts, httpPuts := listPuts("timed", 0), make([]object, transactionSize)
 	for i := range httpPuts {
-		httpPuts[i] = object{"operation": "put", "table": table, "key": formatKey("timed", i), "value": smallValue}
+		httpPuts[i] = object{"operation": "put", "table": testTable, "key": formatKey("timed", i), "value": getSmallValue()}
 	}
 	return []timingCase{
-		{"GET, 200 B", []string{"GET", table, smallKey}, object{"table": table, "key": smallKey},
-			newGetCall(smallKey, client.ReadOptions{}), "get bookings " + smallKey, ""},
-		{"GET STALE, 200 B", []string{"GET", table, smallKey, "STALE", "1000"}, object{
-			"table": table, "key": smallKey, "stale_ms": 1000,
+		{"GET, 200 B", []string{"GET", testTable, smallKey}, object{"table": testTable, "key": smallKey},
+			newGetCall(smallKey, client.ReadOptions{}), "get rows " + smallKey, ""},
+		{"GET STALE, 200 B", []string{"GET", testTable, smallKey, "STALE", "1000"}, object{
+			"table": testTable, "key": smallKey, "stale_ms": 1000,
 		},
-			newGetCall(smallKey, client.ReadOptions{MaxStaleness: time.Second}), "get --stale 1s bookings " + smallKey, ""},
-		{"GET AFTER, 200 B", []string{"GET", table, smallKey, "AFTER", after}, object{
-			"table": table, "key": smallKey, "after": after,
+			newGetCall(smallKey, client.ReadOptions{MaxStaleness: time.Second}), "get --stale 1s rows " + smallKey, ""},
+		{"GET AFTER, 200 B", []string{"GET", testTable, smallKey, "AFTER", after}, object{
+			"table": testTable, "key": smallKey, "after": after,
 		},
-			newGetCall(smallKey, client.ReadOptions{After: cursor}), "get --after " + after + " bookings " + smallKey, ""},
-		{"GET, 1 MiB", []string{"GET", table, largeKey}, object{"table": table, "key": largeKey},
-			newGetCall(largeKey, client.ReadOptions{}), "get bookings " + largeKey, ""},
+			newGetCall(smallKey, client.ReadOptions{After: cursor}), "get --after " + after + " rows " + smallKey, ""},
+		{"GET, 1 MiB", []string{"GET", testTable, largeKey}, object{"table": testTable, "key": largeKey},
+			newGetCall(largeKey, client.ReadOptions{}), "get rows " + largeKey, ""},
 		newRangeCase("RANGE, 10 rows", smallKey, 10),
 		newRangeCase("RANGE, 10,000 rows", smallKey, 10_000),
 		newRangeCase("RANGE, 3 rows of 1 MiB", largeKey, 3),
@@ -144,22 +145,39 @@ func (t *target) listTimingCases(ctx context.Context, cursor client.Position, sn
 		newGetAtCase("GET AT, 1 MiB", largeKey),
 		newRangeAtCase("RANGE AT, 10 rows", 10),
 		newRangeAtCase("RANGE AT, 10,000 rows", 10_000),
-		newPutCase("PUT, 200 B", "timed-small", smallValue),
-		newPutCase("PUT, 1 MiB", "timed-large", largeValue),
-		newReplaceCase("PUT IFEXISTS, 200 B", "timed-small", smallValue),
-		newReplaceCase("PUT IFEXISTS, 1 MiB", "timed-small", largeValue),
-		{"TXN, 1,000 PUTs", buildTransaction("PUT", "timed", 0, smallValue), object{"operations": httpPuts},
+		newPutCase("PUT, 200 B", "timed-small", getSmallValue()),
+		newPutCase("PUT, 1 MiB", "timed-large", getLargeValue()),
+		newReplaceCase("PUT IFEXISTS, 200 B", "timed-small", getSmallValue()),
+		newReplaceCase("PUT IFEXISTS, 1 MiB", "timed-small", getLargeValue()),
+		{"TXN, 1,000 PUTs", buildTransaction("PUT", "timed", 0, getSmallValue()), object{"operations": httpPuts},
 			func() error { return discardResult(t.client.Commit(ctx, client.WriteOptions{}, puts...)) }, "", ""},
 	}
 }
 
 func discardResult[T any](_ T, err error) error { return err }
 
-func (t *target) runTimings(ctx context.Context, selector *regexp.Regexp) error {
+// interfaceTimer is the state of TimeInterfaces.
+type interfaceTimer struct {
+	*testCluster
+	// executable is the quorate binary whose commands are timed.
+	executable string
+}
+
+// TimeInterfaces sends one request at a time through RESP, HTTP, the Go client and the command line. It writes the
+// median latencies, in milliseconds, of the requests whose names match selector as a Markdown table. cluster must be new.
+func TimeInterfaces(
+	ctx context.Context, cluster *devcluster.Cluster, executable string, selector *regexp.Regexp, output io.Writer,
+) error {
+	prepared, err := prepareTestCluster(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	defer prepared.client.Close()
+	t := &interfaceTimer{prepared, executable}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// CHANGES reads the 10,000 changes that follow this write.
-	receipt, err := t.client.Put(ctx, table, "timed-small", nil)
+	receipt, err := t.client.Put(ctx, testTable, "timed-small", nil)
 	for i := 0; err == nil && i < 10; i++ {
 		_, err = t.client.Commit(ctx, client.WriteOptions{}, listPuts("timed", 0)...)
 	}
@@ -170,28 +188,31 @@ func (t *target) runTimings(ctx context.Context, selector *regexp.Regexp) error 
 	if err != nil {
 		return err
 	}
-	socket, err := dialNode(ctx, t.gateway.ClientAddress)
+	socket, err := dialPlain(ctx, t.entry.ClientAddress)
 	if err != nil {
 		return err
 	}
-	fmt.Println("| Request | RESP | HTTP | Go client | Command line |\n|---|---|---|---|---|")
-	for _, timing := range t.listTimingCases(ctx, receipt.Position, snapshot.ID) {
-		if !selector.MatchString(timing.name) {
-			continue
-		}
+	timings := slices.DeleteFunc(t.listTimingCases(ctx, receipt.Position, snapshot.ID), func(timing timingCase) bool {
+		return !selector.MatchString(timing.name)
+	})
+	if len(timings) == 0 {
+		return fmt.Errorf("no request's name matches %q", selector)
+	}
+	writeTableHeader(output, []string{"Request", "RESP", "HTTP", "Go client", "Command line"})
+	for _, timing := range timings {
 		calls := []func() error{
-			func() error { return socket.runCommand(listArguments(timing.command)...) }, t.newHTTPCall(ctx, &timing),
-			timing.callClient, t.newCommandLineCall(ctx, &timing),
+			func() error { return discardResult(socket.runCommand(listArguments(timing.command)...)) },
+			t.newHTTPCall(ctx, &timing), timing.callClient, t.newCommandLineCall(ctx, &timing),
 		}
-		fmt.Printf("| %s |", timing.name)
+		row := []string{timing.name}
 		for _, call := range calls {
-			latencies, err := measureLatencies(call)
+			median, err := measureMedian(call)
 			if err != nil {
 				return fmt.Errorf("%s: %w", timing.name, err)
 			}
-			fmt.Printf(" %s |", formatQuantile(latencies, 0.5))
+			row = append(row, median)
 		}
-		fmt.Println()
+		writeTableRow(output, row)
 		if err := t.dropConsumers(ctx); err != nil {
 			return err
 		}
@@ -199,7 +220,7 @@ func (t *target) runTimings(ctx context.Context, selector *regexp.Regexp) error 
 	return nil
 }
 
-func (t *target) dropConsumers(ctx context.Context) error {
+func (t *interfaceTimer) dropConsumers(ctx context.Context) error {
 	consumers, err := t.client.ListConsumers(ctx)
 	for index := 0; err == nil && index < len(consumers); index++ {
 		_, err = t.client.DropConsumer(ctx, consumers[index].Name)
@@ -207,35 +228,41 @@ func (t *target) dropConsumers(ctx context.Context) error {
 	return err
 }
 
-func measureLatencies(call func() error) (latencies []time.Duration, err error) {
-	for end := time.Now().Add(timingDuration); call != nil && err == nil &&
-		(len(latencies) < minTimingCount || time.Now().Before(end)); {
-		start := time.Now()
-		err = call()
-		latencies = append(latencies, time.Since(start))
+// measureMedian returns an empty text if call is nil.
+func measureMedian(call func() error) (string, error) {
+	if call == nil {
+		return "", nil
 	}
-	return latencies, err
+	var latencies Histogram
+	for count, end := 0, time.Now().Add(timingDuration); count < minTimingCount || time.Now().Before(end); count++ {
+		start := time.Now()
+		if err := call(); err != nil {
+			return "", err
+		}
+		latencies.addCount(findBin(time.Since(start)), 1)
+	}
+	return fmt.Sprintf("%.2f", float64(latencies.computePercentiles().P50)), nil
 }
 
-func (t *target) newHTTPCall(ctx context.Context, timing *timingCase) func() error {
+func (t *interfaceTimer) newHTTPCall(ctx context.Context, timing *timingCase) func() error {
 	body, _ := json.Marshal(timing.httpBody) // Strings and integers always encode.
 	uniqueOffset := bytes.Index(body, []byte(uniqueText))
 	return func() error {
 		if uniqueOffset >= 0 {
 			copy(body[uniqueOffset:], rand.Text())
 		}
-		return t.postRequest(ctx, http.DefaultClient, strings.ToLower(timing.command[0]), body)
+		return t.postRequest(ctx, strings.ToLower(timing.command[0]), body)
 	}
 }
 
 // postRequest reads the reply without decoding it.
-func (t *target) postRequest(ctx context.Context, httpClient *http.Client, operation string, body []byte) error {
+func (t *interfaceTimer) postRequest(ctx context.Context, operation string, body []byte) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+t.gateway.HTTPAddress+"/v1/"+operation,
 		bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	response, err := httpClient.Do(request)
+	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
 	}
@@ -246,13 +273,13 @@ func (t *target) postRequest(ctx context.Context, httpClient *http.Client, opera
 	return err
 }
 
-func (t *target) newCommandLineCall(ctx context.Context, timing *timingCase) func() error {
+func (t *interfaceTimer) newCommandLineCall(ctx context.Context, timing *timingCase) func() error {
 	if timing.commandLine == "" {
 		return nil
 	}
 	return func() error {
 		command := exec.CommandContext(ctx, t.executable, append(listArguments(strings.Fields(timing.commandLine)), "--json",
-			"--addr", t.gateway.ClientAddress)...)
+			"--addr", t.entry.ClientAddress)...)
 		command.Stdin = strings.NewReader(timing.standardInput)
 		return command.Run()
 	}
