@@ -34,10 +34,10 @@ func (l archivedLog) Trim(maxIndex uint64, retainBytes int64) (api.Position, err
 	return l.Log.Trim(maxIndex, l.maxRetainBytes)
 }
 
-// catalogRetryInterval separates the attempts to save a catalog on a full or failing disk.
-const catalogRetryInterval = time.Second
+// catalogCheckInterval is the period at which catalogs expire, and at which a save is repeated on a full or failing disk.
+const catalogCheckInterval = time.Second
 
-// catalogSaver copies the recorded catalogs to the disk, outside the loops.
+// catalogSaver copies the recorded catalogs to the disk and deletes the expired ones, outside the loops.
 type catalogSaver struct {
 	data     *dataPlane
 	requests chan catalogOwner
@@ -67,7 +67,7 @@ func (s *catalogSaver) saveUntilStopped() {
 	i, source := s.data.instance, s.data.archive
 	ctx, logger := context.WithoutCancel(i.ctx), loglimit.New(i.node.logger)
 	var opened catalogOwner
-	var retries <-chan time.Time
+	checks := time.Tick(catalogCheckInterval)
 	for isRunning := true; isRunning; {
 		select {
 		case owner := <-s.requests:
@@ -77,18 +77,18 @@ func (s *catalogSaver) saveUntilStopped() {
 					logger.Info("cannot open the saved catalogs", "error", err)
 				}
 			}
-		case <-retries:
+		case <-checks:
+			if err := source.ExpireCatalogs(ctx); err != nil {
+				logger.Info("cannot delete the expired catalogs", "error", err)
+			}
 		case <-i.ctx.Done():
 			isRunning = false
 		}
-		retries = time.After(catalogRetryInterval)
 		if s.data.isDiskFull.Load() {
 			continue
 		}
 		if err := source.Files.SaveCatalogs(ctx, &source.Catalogs); err != nil {
 			logger.Info("cannot save a catalog for the archive", "error", err)
-		} else {
-			retries = nil
 		}
 	}
 }

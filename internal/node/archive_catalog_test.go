@@ -204,6 +204,9 @@ func TestVerifyAndExportReportADictionaryThatNoNodeHas(t *testing.T) {
 	position := parsePosition(t, n.writeRows(0, 1, "majority"))
 	n.requireSuccess("ADMIN", "table.drop", `{"name": "quotes"}`)
 	stopNodes(n)
+	for _, path := range n.findCatalogFiles(dictionaryField) {
+		require.NoError(t, os.Remove(path))
+	}
 	startNodes(n)
 	n.waitForMetric("quorate_ready", 1)
 	n.extendArchive(location)
@@ -217,7 +220,8 @@ func TestVerifyAndExportReportADictionaryThatNoNodeHas(t *testing.T) {
 	exported, err := jsonl.Extract(t.Context(), io.Discard, options)
 	require.NoError(t, err)
 	require.Equal(t, 1, exported.RowCount)
-	require.Len(t, exported.Warnings, 1)
+	require.Len(t, exported.Warnings, 2, "one for the deleted catalog, and one for its dictionary")
+	require.Contains(t, exported.Warnings[1], "tables [quotes] are omitted")
 	require.Equal(t, restorePosition(t, directory, location, position).ListWarnings(), exported.Warnings)
 	options.Tables = []string{"quotes"}
 	_, err = jsonl.Extract(t.Context(), io.Discard, options)

@@ -34,6 +34,27 @@ On three real nodes, a table was created, filled with 3,001 rows and dropped, an
 
 **Tests.** `TestRestoreHasTheCatalogsThatNoArchiverCopiedBeforeARestart` in `internal/node`, and `saved_test.go` in `internal/storage/archive`.
 
-**Still open.** If a table's content dictionary is trained, the table is dropped and every data node restarts, all while no archiver runs, a restore to that interval omits the table and warns.
-No node may keep that dictionary, so no fix can keep both promises. The expected failure is `TestKnownBugF5…` in `internal/storage/archive`.
-A catalog is also missing, with the warning, beyond those limits, or if the next change and a crash of every node precede its file.
+## A dropped table's content dictionary
+
+One case remained: a content dictionary is trained, its table is dropped, and every data node restarts, all while no archiver runs. A restore to that interval omitted the table, and warned.
+It seemed that no fix could keep both promises, the restore and "dropping a table removes its content dictionaries at once". But the second protected nothing on a data node:
+its log holds the table's rows until it is trimmed, and a dictionary is only fragments of those rows.
+
+**Fix.** The files keep every dictionary. A file is deleted once the log is trimmed past
+the last frame that names its catalog ([F302](f302-former-password-hashes.md)). The witness and the control files still lose the dictionary at once.
+
+Before cluster version 5, the files omit content dictionaries as before. A node could return to 0.4.0, which would keep such a file for 1,024 changes.
+So the end of an upgrade writes one more file, which has the dictionaries that were trained before it.
+
+**A wrong guess.** A comment said that a new dictionary does not change the sequence. Then no file would have had even a default dictionary of a dropped table, and the first version of this fix saved a catalog for each dictionary.
+The files of a real node showed that the sequence does change: a gateway proposes its dictionary as an operator's command.
+
+| Rejected option | Against |
+|---|---|
+| Keep the dictionaries of dropped tables in the control state until every log is trimmed | They would stay on the witness, and one stopped node would keep them everywhere |
+| Log each dictionary as an entry | A new entry kind, and the entry is trimmed before the last rows that need it, unless each segment repeats it |
+
+**Tests.** `TestDictionaryOfADroppedTableStaysAsLongAsItsLog` in `internal/node`, and `TestArchiveGetsTheDictionaryOfATableThatWasDroppedBeforeARestart` in `internal/storage/archive`, which replaces the expected failure.
+`TestVerifyAndExportReportADictionaryThatNoNodeHas` relied on the bug to lose the dictionary, and now deletes its file.
+
+**Limits.** A catalog is still missing, with the warning, beyond 1,024 files or 256 MiB, or if the next change and a crash of every node precede its file.

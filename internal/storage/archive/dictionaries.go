@@ -21,7 +21,8 @@ type MissingDictionary struct {
 }
 
 // FindDictionary returns the dictionary id of table from any intact catalog, or nil. A replay's own catalogs may lack
-// it: a backup omits those that the table's setting excludes, and CatalogFiles every content dictionary.
+// it: a backup omits those that the table's setting excludes, and CatalogFiles every content dictionary before cluster
+// version 5.
 func (a *Archive) FindDictionary(ctx context.Context, table api.TableID, id uint32) (*metadata.Dictionary, error) {
 	objects, err := a.listCatalogObjects(ctx)
 	for _, object := range slices.Backward(objects) {

@@ -51,8 +51,8 @@ func (a *Archiver) storeMissedCatalogs(ctx context.Context, next *metadata.State
 	return ctx.Err()
 }
 
-// hasDictionariesAfter reports whether state still has every dictionary with an ID above afterID. A new dictionary does
-// not change the catalog sequence.
+// hasDictionariesAfter reports whether state still has every dictionary with an ID above afterID. A file from before
+// cluster version 5 has the sequence of a new content dictionary, but not the dictionary.
 func hasDictionariesAfter(state *metadata.State, afterID uint32) bool {
 	var presentCount uint32
 	for _, table := range state.Tables {

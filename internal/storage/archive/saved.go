@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -17,15 +18,32 @@ import (
 const maxSavedBytes = 256 << 20
 
 // CatalogFiles keeps one catalog of each recent sequence on a node's disk, for an archiver that runs only after the node
-// has restarted. The files are objects of an archive. They omit content dictionaries, which must leave the disk when their
-// table is dropped; a later catalog has those of the other tables. See journal/bugs/f5-catalog-of-a-restore-point.md.
+// has restarted. The files are objects of an archive. They hold former password hashes and the dictionaries of dropped
+// tables, so Source.ExpireCatalogs deletes them with the log that needs them.
 type CatalogFiles struct {
 	// Directory has one subdirectory, which is named after the cluster and the node's incarnation. The catalogs of an
 	// earlier incarnation may be of a history that the cluster has discarded.
 	Directory string
 	files     atomic.Pointer[Archive]
-	// savedSequence belongs to the caller of OpenIncarnation and SaveCatalogs.
-	savedSequence uint64
+	// The remaining fields belong to the one goroutine that opens, saves and expires the files. None has a sequence below
+	// minSequence.
+	saved       catalogRevision
+	minSequence uint64
+}
+
+// catalogRevision orders the files. The end of an upgrade does not change the sequence, but needs a file of its own,
+// because the earlier ones omit the content dictionaries.
+type catalogRevision struct {
+	sequence       uint64
+	clusterVersion int
+}
+
+func newCatalogRevision(state *metadata.State) catalogRevision {
+	return catalogRevision{state.GetCatalogSequence(), state.GetClusterVersion()}
+}
+
+func (r catalogRevision) isAfter(other catalogRevision) bool {
+	return r.sequence > other.sequence || (r.sequence == other.sequence && r.clusterVersion > other.clusterVersion)
 }
 
 // OpenIncarnation deletes the files of other clusters and incarnations. It must precede SaveCatalogs.
@@ -36,10 +54,11 @@ func (f *CatalogFiles) OpenIncarnation(ctx context.Context, clusterID string, in
 		return err
 	}
 	f.files.Store(files)
+	f.minSequence = 0
 	versions, err := files.listCatalogVersions(ctx)
 	if len(versions) > 0 {
 		if last, err := files.readCatalog(ctx, versions[len(versions)-1]); err == nil {
-			f.savedSequence = last.State.GetCatalogSequence()
+			f.saved = newCatalogRevision(last.State)
 		}
 	}
 	entries, _ := os.ReadDir(f.Directory) // The listing of the versions has reported any failure.
@@ -51,19 +70,22 @@ func (f *CatalogFiles) OpenIncarnation(ctx context.Context, clusterID string, in
 	return errors.Join(err, files.store.DeleteTemporaryFiles(ctx, catalogDirectory))
 }
 
-// SaveCatalogs writes those of recorder whose sequence is new, and deletes the oldest files beyond the limits.
+// SaveCatalogs writes those of recorder whose revision is new, and deletes the oldest files beyond the limits.
 func (f *CatalogFiles) SaveCatalogs(ctx context.Context, recorder *CatalogRecorder) error {
-	files, previousSequence := f.files.Load(), f.savedSequence
+	files, previous := f.files.Load(), f.saved
 	if files == nil || recorder.GetVersion() == 0 {
 		return nil
 	}
 	catalogs, _ := recorder.listCatalogs(0)
 	for _, catalog := range catalogs {
-		sequence := catalog.State.GetCatalogSequence()
-		if sequence <= f.savedSequence {
+		revision := newCatalogRevision(catalog.State)
+		if revision.sequence < max(f.minSequence, 1) || !revision.isAfter(f.saved) {
 			continue
 		}
-		catalog.State = omitContentDictionaries(catalog.State)
+		// The node may yet return to release 0.4.0, which would not expire a file with a content dictionary.
+		if catalog.State.GetClusterVersion() < api.ClusterVersion5 {
+			catalog.State = omitContentDictionaries(catalog.State)
+		}
 		data, err := catalog.encodeObject()
 		if err == nil {
 			err = files.store.CreateObject(ctx, formatCatalogName(catalog.State.Version), data)
@@ -71,9 +93,9 @@ func (f *CatalogFiles) SaveCatalogs(ctx context.Context, recorder *CatalogRecord
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		f.savedSequence = sequence
+		f.saved = revision
 	}
-	if f.savedSequence == previousSequence {
+	if f.saved == previous {
 		return nil
 	}
 	return deleteOldCatalogs(ctx, files)

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -19,7 +21,7 @@ func openCatalogFiles(t *testing.T, directory string, incarnation uint64) *Catal
 	return files
 }
 
-func TestSavedCatalogsOmitContentDictionariesAndEndWithTheIncarnation(t *testing.T) {
+func TestSavedCatalogsOfVersion4OmitContentDictionariesAndEndWithTheIncarnation(t *testing.T) {
 	directory, state := t.TempDir(), newSequencedState(1)
 	structure := metadata.Dictionary{ID: 1, Data: []byte("{}"), IsStructure: true}
 	state.Tables = []metadata.Table{{Dictionaries: []metadata.Dictionary{structure, {ID: 2, Data: []byte("a name")}}}}
@@ -99,6 +101,36 @@ func TestDamagedCatalogFileIsSkippedAndReplacedByThatOfAnotherNode(t *testing.T)
 				for i, catalog := range catalogs {
 					require.Equal(t, newSequencedState(uint64(i+1)), catalog.State)
 				}
+			})
+		})
+	}
+}
+
+func TestArchiveGetsTheDictionaryOfATableThatWasDroppedBeforeARestart(t *testing.T) {
+	for _, trainingVersion := range []int{api.ClusterVersion4, api.ClusterVersion5} {
+		t.Run(fmt.Sprint("trained in version ", trainingVersion), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				dictionary := metadata.Dictionary{ID: 1, Data: []byte("a name")}
+				trained, finalized, dropped := newSequencedState(1), newSequencedState(1), newSequencedState(2)
+				trained.Tables = []metadata.Table{{ID: 1, Dictionaries: []metadata.Dictionary{dictionary}}}
+				finalized.Tables = trained.Tables
+				var beforeRestart CatalogRecorder
+				for i, state := range []*metadata.State{trained, finalized, dropped} {
+					state.Version, state.ClusterVersion, state.LastDictionary = uint64(i+2), api.ClusterVersion5, 1
+					trained.ClusterVersion = trainingVersion
+					beforeRestart.RecordState(state, 0, time.Now())
+				}
+				for _, mock := range f.mocks {
+					mock.source.Files.Directory = t.TempDir()
+					require.NoError(t, mock.source.Files.OpenIncarnation(t.Context(), "one", 1))
+					require.NoError(t, mock.source.Files.SaveCatalogs(t.Context(), &beforeRestart))
+					mock.source.Catalogs = CatalogRecorder{}
+					mock.source.Catalogs.RecordState(dropped, 0, time.Now())
+				}
+				f.archiveFor(time.Second)
+				archived, err := f.FindDictionary(t.Context(), 1, dictionary.ID)
+				require.NoError(t, err)
+				require.Equal(t, &dictionary, archived)
 			})
 		})
 	}

@@ -89,6 +89,8 @@ type Source struct {
 	Files    CatalogFiles
 	lastRead atomic.Pointer[ReadProgress]
 	releases releaseTracker
+	// logStart belongs to the caller of ExpireCatalogs.
+	logStart *logStart
 }
 
 // ReadProgress describes an archiver's latest request.
@@ -120,7 +122,8 @@ func (s *Source) ReadBatch(request ReadRequest, appliedIndex, leaderIndex uint64
 	if err := CheckRelease(request.Release, state.GetClusterVersion()); err != nil {
 		return nil, err
 	}
-	// Only an archiver that asks every node gets the files, because another node's memory may have their dictionaries.
+	// Only an archiver that asks every node gets the files. One from before cluster version 5 lacks content dictionaries,
+	// which another node's memory may have.
 	if request.OmitsFrames && len(catalogs) > 0 {
 		catalogs = append(s.Files.listCatalogs(request.CatalogVersion, catalogs[0].State.Version), catalogs...)
 	}
