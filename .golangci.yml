@@ -80,6 +80,19 @@ linters:
           deny: *internal
           allow: [*api, *base, *scope, *host, *flow, *metadata, *codec, *storage, *transport, *control, *engine, *gateway,
             &frontend github.com/tervola/quorate/internal/frontend]
+        # The layers inside frontend are described in its package comment.
+        frontend-service:
+          files: ["**/internal/frontend/service/**", "**/internal/frontend/httpapi/**", "!$test"]
+          deny:
+            - &respserver {pkg: github.com/tervola/quorate/internal/frontend/respserver, desc: it is not on a lower layer}
+            - &linkserver {pkg: github.com/tervola/quorate/internal/frontend/linkserver, desc: it is not on a lower layer}
+            - &nodebackend {pkg: github.com/tervola/quorate/internal/frontend/nodebackend, desc: this package must also run in a router}
+        frontend-nodebackend:
+          files: ["**/internal/frontend/nodebackend/**", "!$test"]
+          deny: [*respserver, *linkserver]
+        frontend-respserver:
+          files: ["**/internal/frontend/respserver/*.go", "**/internal/router/**", "!$test"]
+          deny: [*nodebackend]
         node:
           list-mode: lax
           files: ["**/internal/node/**", "!$test"]
