@@ -76,7 +76,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	emit(counter, "rejected_connections_total", "Connections beyond a share.", int(stats.RejectedConnectionCount), nil)
 	emitFlag("shedding", "1 while requests are refused for overload.", stats.IsShedding)
 	emit(gauge, "backlog", "Requests that wait for their turn, weighted by size.", int(stats.Backlog), nil)
-	emit(gauge, "paused_connections", "Connections that wait for the backlog.", int(r.server.CountPausedConnections()), nil)
+	emit(gauge, "paused_connections", "Connections that wait for the backlog.",
+		int(r.server.CountPausedConnections()), nil)
 	const requestsHelp = "Forwarded commands, by result."
 	emit(counter, "requests_total", requestsHelp, int(stats.SuccessCount), prometheus.Labels{"result": "OK"})
 	for code, count := range stats.ErrorCounts {

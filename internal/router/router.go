@@ -1,6 +1,6 @@
 // Package router gives a stock Redis library, which has one address and often no timeout, a node that works.
 //
-//	clients ──RESP──> front end ──> each user's gateway ──batches──> write leader
+//	clients ──RESP──>  service  ──> each user's gateway ──batches──> write leader
 //	                      └──STALE, AFTER, AT, CHANGES, ADMIN──> the replica that the user's selector has chosen
 //
 // It runs a node's RESP server and service, on a backend of its own. It has no credentials and no files, and

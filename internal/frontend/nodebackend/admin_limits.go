@@ -40,7 +40,9 @@ func newAdminQueues() *adminQueues {
 }
 
 // admitAdmin precedes all work for an operation.
-func (b *Backend) admitAdmin(ctx context.Context, a service.Access, name string, argumentBytes int) (release func(), err error) {
+func (b *Backend) admitAdmin(
+	ctx context.Context, a service.Access, name string, argumentBytes int,
+) (release func(), err error) {
 	if limit := a.GetMaxAdminBytes(); argumentBytes > limit {
 		return nil, service.NewArgumentSizeError(argumentBytes, limit)
 	}

@@ -134,7 +134,8 @@ func (b *Backend) GetMaxInputAge() time.Duration { return b.config.MaxInputAge }
 // HasAllTables implements service.Authority.
 func (*Backend) HasAllTables() bool { return true }
 
-// AuthorizeFeed implements service.Commands. No leader checks a read of the node's own log, so the state must be recent.
+// AuthorizeFeed implements service.Commands. No leader checks a read of the node's own log, so the state must be
+// recent.
 func (b *Backend) AuthorizeFeed(ctx context.Context, a service.Access, tableName string) (*metadata.State, error) {
 	if err := b.requireRecentState(ctx, a); err != nil {
 		return nil, err

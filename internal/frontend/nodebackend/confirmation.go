@@ -158,26 +158,6 @@ func newUnconfirmedError(cause, denial error) *api.Error {
 		refusal.Message, service.ConvertError(denial).Message).WithReason(refusal.Reason)
 }
 
-// getAuthor returns the api.Request.Author of a request for ctx's command. The leaders of cluster version 3 take
-// none, so there a change is checked only in a state that the leader has just confirmed.
-func (b *Backend) getAuthor(ctx context.Context, kind api.RequestKind) (*api.Author, error) {
-	author := auth.GetAuthor(ctx)
-	if author == nil || b.service.GetState().GetClusterVersion() >= api.ClusterVersion4 {
-		return author, nil
-	}
-	if kind != api.KindWrite && kind != api.KindSwitchover && kind != api.KindVerify {
-		return nil, nil
-	}
-	state, err := b.FetchState(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if denial := auth.CheckAuthor(state, author); denial != nil {
-		return nil, denial
-	}
-	return nil, nil
-}
-
 // VerifyPassword implements service.Authority.
 func (b *Backend) VerifyPassword(
 	ctx context.Context, state *metadata.State, name, password string,

@@ -93,7 +93,8 @@ func (b *Backend) confirmOperation(ctx context.Context, a service.Access, name s
 		return nil, b.requireRecentState(ctx, a)
 	}
 	needsNoLeader := func() bool {
-		return slices.Contains(service.ControlOperations, name) || (slices.Contains(service.DiagnosticOperations, name) && b.isStateRecent())
+		return slices.Contains(service.ControlOperations, name) ||
+			(slices.Contains(service.DiagnosticOperations, name) && b.isStateRecent())
 	}
 	switch state := b.service.GetState(); {
 	case state == nil:

@@ -115,34 +115,6 @@ func TestBlockedChangesEndsWithItsTable(t *testing.T) {
 	require.Equal(t, `-ERR table "t" was dropped`, client.ReadReply())
 }
 
-func TestDropBeforeFinalizeEndsABlockedChangesWithoutALeader(t *testing.T) {
-	node := respservertest.Start(t, respservertest.Config{})
-	const version = api.ClusterVersion4 - 1
-	node.SetState(metadata.State{ClusterVersion: version, Tables: []metadata.Table{{ID: 1, Name: "t"}}})
-	client := respservertest.Dial(t, node)
-	client.SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
-	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 1 })
-	node.SetState(metadata.State{ClusterVersion: version, Tables: []metadata.Table{{ID: 2, Name: "t"}}, Leader: api.NoNode})
-	require.Equal(t, `-ERR table "t" was dropped`, client.ReadReply())
-}
-
-// A right on one table ends with that table, so the node finds a missing right before it finds the drop.
-func TestDropBeforeFinalizeEndsABlockedChangesWithARightOnItsTable(t *testing.T) {
-	node := respservertest.Start(t, respservertest.Config{})
-	const version = api.ClusterVersion4 - 1
-	user := newUser(t, "app", map[string]string{"t": "read"})
-	node.SetState(metadata.State{
-		ClusterVersion: version, Users: []metadata.User{user}, Tables: []metadata.Table{{ID: 1, Name: "t"}},
-	})
-	client := respservertest.Dial(t, node)
-	require.Equal(t, "OK", client.RunInline("AUTH app secret"))
-	client.SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
-	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 1 })
-	user.Rights = nil
-	node.SetState(metadata.State{ClusterVersion: version, Users: []metadata.User{user}, Leader: api.NoNode})
-	require.Equal(t, `-ERR table "t" was dropped`, client.ReadReply())
-}
-
 func TestLeaderCanCheckTheRequestsOfAStaleNode(t *testing.T) {
 	rights := map[string]string{"*": "admin"}
 	leaderState := &metadata.State{Users: []metadata.User{newUser(t, "app", rights)}}

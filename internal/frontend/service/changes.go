@@ -122,21 +122,14 @@ var errFeedStateChanged = api.Errorf(api.CodeRefused,
 	WithReason(api.ErrorBehind)
 
 // reviewFeedDenial returns the reply to a command that cause has ended. The state behind it may precede the command.
-// Before cluster version 4 a drop is final, because a repeated command would pass to a later table.
 func (a Access) reviewFeedDenial(ctx context.Context, cause *api.Error, tableName string) error {
-	isDropFinal := a.state.GetClusterVersion() < api.ClusterVersion4
-	if cause.Code != api.CodeNoPerm && (cause.Code != api.CodeErr || isDropFinal) {
+	if cause.Code != api.CodeNoPerm && cause.Code != api.CodeErr {
 		return cause
 	}
-	err := a.service.backend.ConfirmDenial(ctx, a.service.ReadClock(), cause)
-	switch state := a.service.GetState(); {
-	case err == nil:
-		return cmp.Or(a.CheckFeedAccess(state, tableName), error(errFeedStateChanged))
-	case isDropFinal:
-		return cmp.Or(a.checkFeedTable(state, tableName), err) // A drop also ends the rights on its table.
-	default:
+	if err := a.service.backend.ConfirmDenial(ctx, a.service.ReadClock(), cause); err != nil {
 		return err
 	}
+	return cmp.Or(a.CheckFeedAccess(a.service.GetState(), tableName), error(errFeedStateChanged))
 }
 
 // waitForLoop returns once the loop has applied every view that was posted before the call, or ctx has ended.
