@@ -88,7 +88,7 @@ func listRequestShapes(t *testing.T) (shapes []requestShape) {
 			continue
 		}
 		shapes = append(shapes, shape)
-		if _, isOperation := operationKinds[path.Base(route)]; isOperation {
+		if slices.Contains(operationNames, path.Base(route)) {
 			shapes = append(shapes, convertToTransactionShape(shape, schemas["Operation"]))
 		}
 	}

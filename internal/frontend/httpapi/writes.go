@@ -14,9 +14,13 @@ import (
 	"github.com/tervola/quorate/internal/frontend/service"
 )
 
-var operationKinds = map[string]api.OperationKind{
-	"put": api.OpPut, "delete": api.OpDelete, "add": api.OpAdd, "check": api.OpCheck,
-}
+// operationNames holds the name of each api.OperationKind in JSON.
+var operationNames = func() (names []string) {
+	for kind := range api.OperationKindCount {
+		names = append(names, strings.ToLower(kind.Properties().Name))
+	}
+	return names
+}()
 
 func newWriteOperation(name string) operation {
 	return newOperation(func(e *exchange, message *writeRequest) (any, error) {
@@ -38,8 +42,11 @@ func runTransaction(e *exchange, message *transactionRequest) (any, error) {
 	if e.requestID != "" {
 		return e.requestReceipt(&request)
 	}
-	if slices.ContainsFunc(request.Operations, func(o api.Operation) bool { return o.Kind == api.OpAdd }) {
-		return nil, errors.New(`a write that contains add needs an ID: set "id" to a unique string, such as a UUID`)
+	for _, operation := range request.Operations {
+		if operation.Kind.Properties().Reads != api.RowNone {
+			return nil, fmt.Errorf(`a write that contains %s needs an ID: set "id" to a unique string, such as a UUID`,
+				operationNames[operation.Kind])
+		}
 	}
 	return e.requestWithGeneratedID(request)
 }
@@ -86,10 +93,12 @@ func convertSince(since *api.Position) api.Position {
 }
 
 func (o *transactionOperation) convertOperation() (api.Operation, error) {
-	kind, isKnown := operationKinds[strings.ToLower(o.Operation)]
-	if !isKnown {
-		return api.Operation{}, fmt.Errorf("invalid operation %.32q: expected put, delete, add or check", o.Operation)
+	index := slices.Index(operationNames, strings.ToLower(o.Operation))
+	if index < 0 {
+		return api.Operation{}, fmt.Errorf("invalid operation %.32q: expected one of %s", o.Operation,
+			strings.Join(operationNames, ", "))
 	}
+	kind := api.OperationKind(index)
 	err := o.validateFields(kind)
 	if err != nil {
 		return api.Operation{}, err
@@ -98,7 +107,7 @@ func (o *transactionOperation) convertOperation() (api.Operation, error) {
 		Kind: kind, Table: []byte(o.Table), Key: o.Key,
 		Value: getOrDefault(o.Value, nil), TTLSeconds: getOrDefault(o.TTLSeconds, 0),
 	}
-	if kind == api.OpAdd {
+	if converted.GetOperands() == api.CounterOperands {
 		converted.Delta = *o.Delta
 		converted.Min = getOrDefault(o.Min, math.MinInt64)
 		converted.Max = getOrDefault(o.Max, math.MaxInt64)
@@ -116,19 +125,23 @@ func (o *transactionOperation) convertOperation() (api.Operation, error) {
 }
 
 func (o *operationFields) validateFields(kind api.OperationKind) error {
+	operands := kind.Properties().Operands
+	hasValue, hasDelta := operands == api.ValueOperands, operands == api.CounterOperands
 	switch {
 	case o.Table == "":
 		return errMissingTable
-	case (kind == api.OpPut) != (o.Value != nil) || (kind != api.OpPut && o.TTLSeconds != nil):
+	case hasValue != (o.Value != nil) || (!hasValue && o.TTLSeconds != nil):
 		return errors.New("put requires value, and only put allows value and ttl_seconds")
 	case o.TTLSeconds != nil && *o.TTLSeconds == 0:
 		return errors.New("ttl_seconds is 0; expected 1 or more, or omit the field for no expiry")
-	case (kind == api.OpAdd) != (o.Delta != nil) || (kind != api.OpAdd && (o.Min != nil || o.Max != nil)):
+	case hasDelta != (o.Delta != nil) || (!hasDelta && (o.Min != nil || o.Max != nil)):
 		return errors.New("add requires delta, and only add allows delta, min and max")
-	case o.IfAbsent && (kind == api.OpDelete || kind == api.OpAdd):
-		return errors.New("only put and check allow if_absent")
-	case o.IfVersion != nil && kind == api.OpAdd:
-		return errors.New("add does not allow if_version")
+	case o.IfAbsent && !kind.Allows(api.IfAbsent):
+		return fmt.Errorf("%s does not allow if_absent", operationNames[kind])
+	case o.IfExists && !kind.Allows(api.IfExists):
+		return fmt.Errorf("%s does not allow if_exists", operationNames[kind])
+	case o.IfVersion != nil && !kind.Allows(api.IfVersion):
+		return fmt.Errorf("%s does not allow if_version", operationNames[kind])
 	case (o.IfAbsent && o.IfExists) || (o.IfVersion != nil && (o.IfAbsent || o.IfExists)):
 		return errors.New("if_absent, if_exists and if_version are mutually exclusive")
 	default:

@@ -11,11 +11,6 @@ import (
 
 // Each accept function below consumes one optional clause, and reports whether it did.
 
-var (
-	operationNames = [...]string{api.OpPut: "PUT", api.OpDelete: "DELETE", api.OpAdd: "ADD", api.OpCheck: "CHECK"}
-	conditionNames = [...]string{api.IfAbsent: "IFABSENT", api.IfVersion: "IFVERSION", api.IfExists: "IFEXISTS"}
-)
-
 func parseSingleWrite(p *argumentParser, call *gateway.Call) {
 	operation := appendOperation(p, p.commandName, &call.Request)
 	for accepted := true; accepted; {
@@ -40,18 +35,18 @@ func parseTransaction(p *argumentParser, call *gateway.Call) {
 func appendOperation(p *argumentParser, name []byte, request *api.Request) *api.Operation {
 	request.Operations = append(request.Operations, api.Operation{})
 	operation := &request.Operations[len(request.Operations)-1]
-	for !isKeyword(name, operationNames[operation.Kind]) {
-		if operation.Kind == api.OpCheck {
+	for !isKeyword(name, operation.Kind.Properties().Name) {
+		if operation.Kind+1 == api.OperationKindCount {
 			rejectOperationName(p, name, len(request.Operations))
 			return operation
 		}
 		operation.Kind++
 	}
 	operation.Table, operation.Key = p.readBytes("table"), p.readBytes("key")
-	switch operation.Kind {
-	case api.OpPut:
+	switch operation.GetOperands() {
+	case api.ValueOperands:
 		operation.Value = p.readBytes("value")
-	case api.OpAdd:
+	case api.CounterOperands:
 		operation.Min = math.MinInt64
 		operation.Max = math.MaxInt64
 		operation.Delta = p.readInteger("delta", math.MinInt64, math.MaxInt64)
@@ -68,19 +63,19 @@ func rejectOperationName(p *argumentParser, name []byte, number int) {
 }
 
 func acceptModifier(p *argumentParser, operation *api.Operation) bool {
-	switch kind := operation.Kind; {
+	switch operands := operation.GetOperands(); {
 	case p.acceptOption("IFABSENT"):
-		setCondition(p, operation, api.IfAbsent, kind == api.OpPut || kind == api.OpCheck)
+		setCondition(p, operation, api.IfAbsent)
 	case p.acceptOption("IFEXISTS"):
-		setCondition(p, operation, api.IfExists, true)
+		setCondition(p, operation, api.IfExists)
 	case p.acceptOption("IFVERSION"):
-		setCondition(p, operation, api.IfVersion, kind != api.OpAdd)
+		setCondition(p, operation, api.IfVersion)
 		operation.Version = p.readPosition("version")
-	case kind == api.OpPut && p.acceptOption("TTL"):
+	case operands == api.ValueOperands && p.acceptOption("TTL"):
 		operation.TTLSeconds = uint32(p.readInteger("TTL", 1, math.MaxUint32))
-	case kind == api.OpAdd && p.acceptOption("MIN"):
+	case operands == api.CounterOperands && p.acceptOption("MIN"):
 		operation.Min = p.readInteger("MIN", math.MinInt64, math.MaxInt64)
-	case kind == api.OpAdd && p.acceptOption("MAX"):
+	case operands == api.CounterOperands && p.acceptOption("MAX"):
 		operation.Max = p.readInteger("MAX", math.MinInt64, math.MaxInt64)
 	default:
 		return false
@@ -88,12 +83,12 @@ func acceptModifier(p *argumentParser, operation *api.Operation) bool {
 	return true
 }
 
-func setCondition(p *argumentParser, operation *api.Operation, condition api.Condition, isAllowed bool) {
-	if !isAllowed {
-		p.fail("%s does not allow %s", operationNames[operation.Kind], conditionNames[condition])
+func setCondition(p *argumentParser, operation *api.Operation, condition api.Condition) {
+	if !operation.Kind.Allows(condition) {
+		p.fail("%s does not allow %s", operation.Kind.Properties().Name, condition.Properties().Name)
 	}
 	if operation.Condition != api.Unconditional {
-		p.fail("%s and %s are mutually exclusive", conditionNames[operation.Condition], conditionNames[condition])
+		p.fail("%s and %s are mutually exclusive", operation.Condition.Properties().Name, condition.Properties().Name)
 	}
 	operation.Condition = condition
 }

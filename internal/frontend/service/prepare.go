@@ -83,9 +83,9 @@ func (a Access) prepareRequest(request *api.Request, idText []byte) error {
 func CheckOperations(operations []api.Operation, hasID bool) error {
 	for i := range operations {
 		switch operation := &operations[i]; {
-		case operation.Kind == api.OpAdd && operation.Min > operation.Max:
+		case operation.GetOperands() == api.CounterOperands && operation.Min > operation.Max:
 			return fmt.Errorf("MIN %d exceeds MAX %d", operation.Min, operation.Max)
-		case operation.Kind == api.OpCheck && operation.Condition == api.Unconditional:
+		case !operation.WritesKey() && !operation.ReadsKey():
 			return errors.New("CHECK needs IFABSENT, IFEXISTS or IFVERSION")
 		case operation.ReadsKey() && !hasID:
 			return errMissingID

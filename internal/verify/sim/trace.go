@@ -96,7 +96,7 @@ func formatGrants(state *metadata.State, grants []metadata.Grant) (texts []strin
 }
 
 func formatOperation(operation *api.Operation) string {
-	text := fmt.Sprintf("%s %s/%s", [...]string{"PUT", "DELETE", "ADD", "CHECK"}[operation.Kind], operation.Table,
+	text := fmt.Sprintf("%s %s/%s", operation.Kind.Properties().Name, operation.Table,
 		operation.Key)
 	switch {
 	case operation.Kind == api.OpPut:
