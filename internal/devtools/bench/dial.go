@@ -75,9 +75,11 @@ func (d *dialer) openStream(
 	ctx context.Context, gatewayIndex, readBufferSize int, timeout time.Duration,
 ) (*stream, error) {
 	address, deadline := d.gateways[gatewayIndex].Address, time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	opened := &stream{}
 	options := dial.Options{
-		Dialer: net.Dialer{Deadline: deadline, KeepAlive: -1, Control: prepareSocket}, TLS: d.clientOptions.TLS,
+		Dialer: net.Dialer{KeepAlive: -1, Control: prepareSocket}, TLS: d.clientOptions.TLS,
 		WrapSocket: func(dialed *net.TCPConn) net.Conn {
 			opened.socket = &socket{TCPConn: dialed}
 			return opened.socket
