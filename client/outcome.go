@@ -88,10 +88,11 @@ func (d *decoder) decodeOutcome(reply resp.Value) Outcome {
 type Loss struct {
 	Epoch      uint64 `json:"epoch"`
 	AfterIndex uint64 `json:"after_index"`
-	// LastIndex, unless it is 0, limits the record to the writes up to that index that were still waiting for their
-	// scope in a restored backup, or with Possible, that a failover or a merge has dropped. Await tells them from the
-	// others.
-	LastIndex uint64   `json:"last_index,omitempty"`
+	// LastIndex, unless it is 0, is the last index of this run. A record with several runs gives a Loss for each.
+	LastIndex uint64 `json:"last_index,omitempty"`
+	// LastEpoch, unless it is 0, says that every write of the epochs after Epoch, up to this one, is lost too. A restore
+	// or a recovery sets it.
+	LastEpoch uint64   `json:"last_epoch,omitempty"`
 	Tables    []string `json:"tables"`
 	// State is in_doubt while a fence stands, and otherwise lost.
 	State string `json:"state"`
@@ -105,29 +106,53 @@ type Loss struct {
 	UndecidedCount int        `json:"undecided_count,omitempty"`
 }
 
-// ListLosses returns the loss records and the standing fences.
-func (c *Client) ListLosses(ctx context.Context) ([]Loss, error) {
-	return c.fetchLosses(ctx, time.Now())
+// lossElement is an element of a reply to LOSSES. Unless next is empty, the page at that cursor replaces it.
+type lossElement struct {
+	Loss
+	next string
 }
 
-func (c *Client) fetchLosses(ctx context.Context, startTime time.Time) ([]Loss, error) {
-	command := newCommand("LOSSES")
+// ListLosses returns the loss records and the standing fences. It reads every page of a record, so no Loss includes a
+// write that has survived, unless it is in doubt.
+func (c *Client) ListLosses(ctx context.Context) ([]Loss, error) {
+	losses := []Loss{}
+	elements, err := c.fetchLossElements(ctx, time.Now())
+	for err == nil && len(elements) > 0 {
+		first, rest := elements[0], elements[1:]
+		if elements = rest; first.next == "" {
+			losses = append(losses, first.Loss)
+			continue
+		}
+		elements, err = c.fetchLossElements(ctx, time.Now(), "CURSOR", first.next)
+		elements = append(elements, rest...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return losses, nil
+}
+
+func (c *Client) fetchLossElements(ctx context.Context, startTime time.Time, arguments ...string) ([]lossElement, error) {
+	command := newCommand(append([]string{"LOSSES"}, arguments...)...)
 	command.startTime = startTime
-	return runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) []Loss {
-		return decodeList(reply, func(loss resp.Value) Loss {
-			decoded := Loss{
-				Epoch:      uint64(d.getField(loss, "epoch").Integer),
-				AfterIndex: uint64(d.getField(loss, "after_index").Integer),
-				LastIndex:  uint64(loss.GetField("last_index").Integer),
-				Tables:     decodeList(d.getField(loss, "tables"), resp.Value.GetText),
-				State:      d.getField(loss, "state").GetText(),
-				Time:       loss.GetField("time").Integer,
-				Possible:   loss.GetField("possible").Integer != 0,
-			}
-			if decoded.UndecidedCount = int(loss.GetField("undecided_count").Integer); decoded.UndecidedCount > 0 {
-				decoded.Undecided = decodeList(d.getField(loss, "undecided"), d.decodePosition)
-			}
-			return decoded
-		})
+	return runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) []lossElement {
+		return decodeList(reply, d.decodeLossElement)
 	})
+}
+
+func (d *decoder) decodeLossElement(element resp.Value) lossElement {
+	loss := Loss{
+		Epoch:      uint64(d.getField(element, "epoch").Integer),
+		AfterIndex: uint64(d.getField(element, "after_index").Integer),
+		LastIndex:  uint64(element.GetField("last_index").Integer),
+		LastEpoch:  uint64(element.GetField("last_epoch").Integer),
+		Tables:     decodeList(d.getField(element, "tables"), resp.Value.GetText),
+		State:      d.getField(element, "state").GetText(),
+		Time:       element.GetField("time").Integer,
+		Possible:   element.GetField("possible").Integer != 0,
+	}
+	if loss.UndecidedCount = int(element.GetField("undecided_count").Integer); loss.UndecidedCount > 0 {
+		loss.Undecided = decodeList(d.getField(element, "undecided"), d.decodePosition)
+	}
+	return lossElement{loss, element.GetField("next").GetText()}
 }

@@ -60,9 +60,9 @@ func (t *transaction) chooseResendSince(ctx context.Context, requestID string, s
 // earlier call's.
 func (t *transaction) mayPassFence(ctx context.Context, since Position) bool {
 	// A node that lists a later fence knows the earlier ones too. A failure leaves the list empty.
-	losses, _ := t.client.fetchLosses(ctx, t.startTime)
-	fences := slices.DeleteFunc(losses, func(loss Loss) bool { return loss.State != api.OutcomeInDoubt.String() })
-	return len(fences) == 0 || slices.ContainsFunc(fences, func(fence Loss) bool {
+	losses, _ := t.client.fetchLossElements(ctx, t.startTime)
+	fences := slices.DeleteFunc(losses, func(loss lossElement) bool { return loss.State != api.OutcomeInDoubt.String() })
+	return len(fences) == 0 || slices.ContainsFunc(fences, func(fence lossElement) bool {
 		isWritten := func(operation Operation) bool { return slices.Contains(fence.Tables, operation.table) }
 		// A dropped table is listed by its ID, so any table may be its namesake.
 		hasDroppedTable := slices.ContainsFunc(fence.Tables, func(name string) bool { return strings.HasPrefix(name, "#") })

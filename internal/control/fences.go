@@ -42,8 +42,16 @@ func (n *localNode) logNewLosses(previous *metadata.State) {
 		return
 	}
 	for _, loss := range state.Losses[len(previous.Losses):] {
-		n.host.Logger().Warn("recorded a loss: any write acknowledged after after_index is lost",
-			"epoch", loss.Epoch, "after_index", loss.AfterIndex, "tables", state.GetTableNames(loss.Tables),
-			"possible", loss.IsPossible)
+		message := "recorded a loss: any write acknowledged after after_index is lost"
+		attributes := []any{"epoch", loss.Epoch, "after_index", loss.AfterIndex}
+		if loss.MayIncludeSurvivors() {
+			message = "recorded a loss: 'quorate losses' lists the indexes after after_index whose writes are lost"
+		}
+		if loss.LastIndex != 0 {
+			message += ", up to last_index"
+			attributes = append(attributes, "last_index", loss.LastIndex)
+		}
+		n.host.Logger().Warn(message,
+			append(attributes, "tables", state.GetTableNames(loss.Tables), "possible", loss.IsPossible)...)
 	}
 }

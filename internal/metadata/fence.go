@@ -81,7 +81,8 @@ func (b *LiftBasis) HoldsFor(fence *Fence) bool {
 	return fence.Lost == b.Lost
 }
 
-// Loss records that Epoch's acknowledged writes to Tables above AfterIndex are lost.
+// Loss records that Epoch's acknowledged writes to Tables above AfterIndex are lost. Its bounds can also include
+// writes that have survived: see State.ReadLossPage.
 type Loss struct {
 	Epoch, AfterIndex uint64
 	// LastIndex, unless it is 0, limits the record to the writes up to that index that a backup left suspended. With
@@ -90,7 +91,13 @@ type Loss struct {
 	// RunLengths divides the indexes that follow AfterIndex. Each pair counts those of a run that the record includes, and
 	// those that it then skips. The last run is not listed, and ends at LastIndex. See SetRuns.
 	RunLengths [][2]uint64 `json:",omitempty"`
-	Tables     []api.TableID
+	// LastEpoch, unless it is 0, extends the record to every write of the epochs that follow Epoch, up to this one. A
+	// restore or a recovery sets it, because the old cluster may have continued.
+	LastEpoch uint64 `json:",omitempty"`
+	Tables    []api.TableID
+	// IsMergeUndone says that a failover has lost the last copies of Epoch's merge. The earlier copies may have survived.
+	// It needs api.ClusterVersion5.
+	IsMergeUndone bool `json:",omitempty"`
 	// IsPossible says that entries above AfterIndex may exist, but that no acknowledgement of one is known.
 	IsPossible bool `json:",omitempty"`
 	// Undecided holds writes up to AfterIndex.

@@ -44,6 +44,7 @@ func (s *State) recordLostMerges() {
 		}
 		s.Losses = append(s.Losses, Loss{
 			Epoch: merge.Epoch, AfterIndex: merge.AfterIndex, Tables: merge.Tables, IsPossible: true,
+			IsMergeUndone: s.GetClusterVersion() >= api.ClusterVersion5,
 		})
 		s.Losses = merge.ResumedWrites.AppendLoss(s.Losses, merge.Epoch, merge.Tables)
 	}

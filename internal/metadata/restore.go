@@ -56,15 +56,19 @@ func (s *State) MayBeLost(position api.Position) bool {
 	return precedesRestore && (s.IsLost(position) || slices.Contains(s.ListUnexaminedEpochs(), position.Epoch))
 }
 
-// Each run is an element of the reply to LOSSES, which repeats the record's tables. These limits bound that reply, and the
-// control state.
+// Each run is an element of the reply to LOSSES, which repeats the record's tables. These limits bound a LossPage, and
+// the control state.
 const (
 	maxRunCount      = 10_000
 	maxRunTableCount = 30_000
 )
 
+func (l *Loss) getMaxRunCount() int {
+	return min(maxRunCount, 1+maxRunTableCount/max(len(l.Tables), 1))
+}
+
 // SetRuns limits l to indexes, which are ascending and within l, and to what precedes or follows them all. Beyond the
-// limits, the runs with the shortest distance are joined.
+// limits, the runs with the shortest distance are joined, and State.ReadLossPage separates them again.
 func (l *Loss) SetRuns(indexes []uint64) {
 	var offsets []int // Each is that of the first index of a run.
 	getDistance := func(offset int) uint64 { return indexes[offset] - indexes[offset-1] - 1 }
@@ -74,7 +78,7 @@ func (l *Loss) SetRuns(indexes []uint64) {
 		}
 	}
 	slices.SortStableFunc(offsets, func(left, right int) int { return cmp.Compare(getDistance(right), getDistance(left)) })
-	offsets = offsets[:min(len(offsets), maxRunCount-1, maxRunTableCount/max(len(l.Tables), 1))]
+	offsets = offsets[:min(len(offsets), l.getMaxRunCount()-1)]
 	slices.Sort(offsets)
 	l.RunLengths = nil
 	afterIndex := l.AfterIndex

@@ -36,16 +36,3 @@ func TestRunsOfALossIncludeExactlyItsIndexes(t *testing.T) {
 	loss.SetRuns([]uint64{5, 6, 8, 12, 13, 20})
 	require.Equal(t, map[uint64]uint64{4: 6, 7: 8, 11: 13, 19: 20}, maps.Collect(loss.ScanRuns))
 }
-
-// This expected failure asserts the remainder in journal/bugs/f130-*.md. Correct: each index has its own run.
-func TestKnownBugF130RunsBeyondTheLimitAreJoined(t *testing.T) {
-	indexes := []uint64{1}
-	for i := range uint64(maxRunCount) {
-		indexes = append(indexes, 3*i+3)
-	}
-	loss := Loss{LastIndex: 3 * maxRunCount}
-	loss.SetRuns(indexes)
-	runs := maps.Collect(loss.ScanRuns)
-	require.Len(t, runs, maxRunCount)
-	require.EqualValues(t, 3, runs[0], "the first run includes index 2")
-}

@@ -50,8 +50,12 @@ func (*backend) AuthorizeFeed(_ context.Context, access service.Access, _ string
 	return access.GetState(), nil
 }
 
-func (b *backend) ListLosses(ctx context.Context, access service.Access) ([]service.Loss, error) {
-	command := &relayedCommand{text: resp.AppendCommand(nil, "LOSSES"), isRepeatable: true}
+func (b *backend) ListLosses(ctx context.Context, access service.Access, cursor string) ([]service.Loss, error) {
+	arguments := []string{"LOSSES"}
+	if cursor != "" {
+		arguments = append(arguments, "CURSOR", cursor)
+	}
+	command := &relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true}
 	reply, err := b.relayCommand(ctx, access, command)
 	if err != nil {
 		return nil, err

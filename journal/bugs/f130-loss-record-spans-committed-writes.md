@@ -14,5 +14,5 @@ One record for each run was rejected: each would repeat its tables in the contro
 
 **Test.** `TestLossesOfARestoreOmitTheCommittedWritesBetweenSuspendedOnes` in `internal/node`.
 
-**Still open.** Beyond 10,000 runs, or 30,000 divided by the number of their tables, the nearest runs are joined, because `LOSSES` has no pages and every control write stores the whole state.
-The expected failure is `TestKnownBugF130…` in `internal/metadata`.
+**The remainder.** Beyond 10,000 runs, or 30,000 divided by the number of their tables, the control state joins the nearest runs. In 0.4.0 `LOSSES` then spanned committed writes again.
+It now separates them by the store's markers, in pages: see [exact loss records](../exact-loss-records.md). The test is `TestPagesSeparateTheRunsThatTheStateHasJoined` in `internal/metadata`.

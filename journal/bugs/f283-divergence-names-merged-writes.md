@@ -1,4 +1,4 @@
-# F283: the loss record of a diverged node names writes that a merge has kept (open)
+# F283: the loss record of a diverged node named writes that a merge had kept
 
 **Found by** a model-written review after [F273](f273-torn-sole-holder-names-a-merged-write.md), and shown in the simulator. It was not tried on real processes.
 
@@ -8,8 +8,11 @@ Its record names every table from the fork on, and so the merged write too. A us
 
 **Cause.** `recordDivergence` (`internal/metadata/divergence.go`) knows only the fork. It ignores fences and merges.
 
-**Why it is open.** The remedy of F273, a record after the last merged write, would hide the lost majority write that precedes it, as in [F228](f228-lost-write-before-a-merged-one.md).
+**Why it stayed open in 0.4.0.** The remedy of F273, a record after the last merged write, would hide the lost majority write that precedes it, as in [F228](f228-lost-write-before-a-merged-one.md).
 An exact record needs the writes that the merge has dropped. The merge lists them only if the fence has `HasPendingLoss`, the lift deletes the orphan logs, and a node can diverge at any later time.
-So the control state would have to keep that list for every merge, which changes its format. Until then the record names too many writes rather than too few.
+So the control state would have to keep that list for every merge, which changes its format.
 
-**Test.** The expected failure is `TestKnownBugF283LossRecordOfADivergedNodeNamesAMergedWrite`.
+**Fix.** That argument looked only at the control state. Every store has a marker for each merged write, and `LOSSES` now removes those from the record: see [exact loss records](../exact-loss-records.md).
+While the epoch's fence still stands, the record omits the fenced tables, whose writes are `in_doubt`.
+
+**Tests.** `TestLossRecordOfADivergedNodeOmitsAMergedWrite` in the simulator, and `internal/frontend/losses_test.go`.

@@ -43,6 +43,9 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 		if loss.LastIndex != 0 {
 			described["last_index"] = loss.LastIndex
 		}
+		if loss.LastEpoch != 0 {
+			described["last_epoch"] = loss.LastEpoch
+		}
 		losses = append(losses, described)
 	}
 	fields := map[string]any{"created": isCreated, "source": source, "position": result.Position, "losses": losses}

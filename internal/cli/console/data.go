@@ -141,10 +141,11 @@ func (c *Console) PrintLosses(losses []client.Loss) error {
 		r.addRow("EPOCH", "AFTER INDEX", "STATE", "TABLES", "FAILOVER")
 		for _, loss := range losses {
 			state := loss.State
-			if loss.LastIndex != 0 && loss.Possible {
+			if loss.LastIndex != 0 {
 				state += fmt.Sprintf(" up to index %d", loss.LastIndex)
-			} else if loss.LastIndex != 0 {
-				state += fmt.Sprintf(" if suspended, up to index %d", loss.LastIndex)
+			}
+			if loss.LastEpoch != 0 {
+				state += fmt.Sprintf(", with all epochs up to %d", loss.LastEpoch)
 			}
 			if loss.Possible {
 				state = "possibly " + state

@@ -146,6 +146,9 @@ func TestEveryFieldReachesTheBackend(t *testing.T) {
 	})
 	node.Backend.SetHooks(nil, feedFunc(func(request api.ChangesRequest) { received <- fmt.Sprintf("%+v", request) }))
 	for _, shape := range listRequestShapes(t) {
+		if shape.route == "/v1/losses" {
+			continue // The node itself reads the cursor: see TestHTTPReplyStatesTheRestOfALossRecordAsPartlyLost.
+		}
 		recordRequest := func(name, value string) string {
 			body := shape.formatBody(name, value)
 			recorder := sendRequest(t, root, "POST "+shape.route, body)

@@ -145,6 +145,10 @@ type positionReply struct {
 	UnixMillis int64        `json:"time"`
 }
 
+type lossesRequest struct {
+	Cursor nonEmptyString `json:"cursor"`
+}
+
 type lossesReply struct {
 	Losses []service.Loss `json:"losses"`
 }

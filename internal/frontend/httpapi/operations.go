@@ -52,7 +52,8 @@ var routes = map[string]operation{
 	cancelPattern:      newOperation(runCancel),
 	"GET /v1/position": runPosition,
 	"POST /v1/changes": newOperation(runChanges),
-	"GET /v1/losses":   runLosses,
+	"GET /v1/losses":   func(e *exchange) (any, error) { return runLosses(e, &lossesRequest{}) },
+	"POST /v1/losses":  newOperation(runLosses),
 	statusPattern:      func(e *exchange) (any, error) { return runAdmin(e, "status") },
 
 	"POST /v1/snapshot": newOperation(runSnapshot),
@@ -162,10 +163,10 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 	return changesReply{changes, page.Next}, err
 }
 
-func runLosses(e *exchange) (any, error) {
+func runLosses(e *exchange, message *lossesRequest) (any, error) {
 	ctx, cancel := e.handler.config.Service.NewHookContext(e.request.Context())
 	defer cancel()
-	losses, err := e.access.ListLosses(ctx)
+	losses, err := e.access.ListLosses(ctx, string(message.Cursor))
 	return lossesReply{losses}, err
 }
 

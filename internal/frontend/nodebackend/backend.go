@@ -31,7 +31,7 @@ type Feed interface {
 type Config struct {
 	// ReadLocal tries a STALE or AFTER read. It may call done on any goroutine.
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
-	// Store, unless it is nil, supplies the gateway's first contact.
+	// Store, unless it is nil, supplies the gateway's first contact. LOSSES needs it for some records.
 	Store Store
 	// AccessTimeout, unless 0, is how long the node serves its own data by users that no leader has confirmed. It needs
 	// ConfirmStatePeriodically.
@@ -49,6 +49,7 @@ type Config struct {
 // Store is the part of kvstore.Store that a Backend uses.
 type Store interface {
 	gateway.Store
+	metadata.MarkerStore
 	GetSnapshotExpiry(id api.SnapshotID) (unixMillis int64)
 }
 

@@ -13,36 +13,6 @@ import (
 
 // This file holds the commands that the node answers from its copy of the control state.
 
-// ListLosses implements service.Commands.
-func (b *Backend) ListLosses(ctx context.Context, a service.Access) ([]service.Loss, error) {
-	state, err := b.fetchState(ctx, a)
-	if err != nil {
-		return nil, err
-	}
-	losses := []service.Loss{}
-	for _, loss := range state.Losses {
-		var undecided []api.Position
-		for _, index := range loss.Undecided.Indexes {
-			undecided = append(undecided, api.Position{Epoch: loss.Epoch, Index: index})
-		}
-		tables := state.GetTableNames(loss.Tables)
-		for afterIndex, lastIndex := range loss.ScanRuns {
-			losses = append(losses, service.Loss{
-				Epoch: loss.Epoch, AfterIndex: afterIndex, LastIndex: lastIndex,
-				Tables: tables, State: "lost", Time: loss.UnixMicros / 1000,
-				Possible: loss.IsPossible, Undecided: undecided, UndecidedCount: loss.Undecided.Count,
-			})
-		}
-	}
-	for _, fence := range state.Fences {
-		losses = append(losses, service.Loss{
-			Epoch: fence.Epoch, AfterIndex: fence.AfterIndex,
-			Tables: state.GetTableNames(fence.GetTables()), State: "in_doubt", Time: fence.StartMicros / 1000,
-		})
-	}
-	return losses, nil
-}
-
 // RunAdmin implements service.Commands.
 func (b *Backend) RunAdmin(ctx context.Context, a service.Access, operation string, body []byte) ([]byte, error) {
 	if b.admin == nil {

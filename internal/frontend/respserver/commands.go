@@ -114,11 +114,14 @@ func newArityError(syntax string) error {
 }
 
 func runLosses(d *dispatcher, access service.Access, arguments [][]byte) ([]byte, error) {
-	if len(arguments) > 0 {
-		return nil, newArityError("LOSSES")
+	var cursor string
+	if len(arguments) == 2 && isKeyword(arguments[0], "CURSOR") && len(arguments[1]) > 0 {
+		cursor = string(arguments[1])
+	} else if len(arguments) > 0 {
+		return nil, newArityError("LOSSES [CURSOR next]")
 	}
 	d.runConcurrently(getWeight, func(ctx context.Context, protocol resp.Protocol, answer answerFunc) {
-		losses, err := access.ListLosses(ctx)
+		losses, err := access.ListLosses(ctx, cursor)
 		answer(err, appendLosses(nil, protocol, losses))
 	})
 	return nil, nil

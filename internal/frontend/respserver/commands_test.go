@@ -25,7 +25,7 @@ func TestReplyFormats(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{})
 	node.SetState(metadata.State{
 		Tables: []metadata.Table{{ID: 1, Name: "events"}},
-		Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5, Tables: []api.TableID{1, 2}}},
+		Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5, Tables: []api.TableID{1, 2}, IsListed: true}},
 		Fences: []metadata.Fence{
 			{Epoch: 2, AfterIndex: 9, Grants: []metadata.Grant{{Tables: []api.TableID{1}}, {Tables: []api.TableID{1}}}},
 		},

@@ -20,6 +20,6 @@ func TestLossesNeedsTheLeadersControlState(t *testing.T) {
 	require.Contains(t, client.RunInline("LOSSES"), "-REFUSED this node is behind")
 	require.Contains(t, client.RunInline("ADMIN table.drop {}"), "-REFUSED this node is behind")
 	require.Contains(t, client.RunInline("ADMIN status"), `"status"`)
-	node.SetState(metadata.State{Version: 7, Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5}}})
+	node.SetState(metadata.State{Version: 7, Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5, IsListed: true}}})
 	require.Contains(t, client.RunInline("LOSSES"), "state lost")
 }

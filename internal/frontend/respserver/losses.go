@@ -12,14 +12,12 @@ func appendLosses(buffer []byte, protocol resp.Protocol, losses []service.Loss) 
 	buffer = resp.AppendArrayHeader(buffer, len(losses))
 	for _, loss := range losses {
 		fieldCount := 4
-		if loss.LastIndex != 0 {
-			fieldCount++
-		}
-		if loss.Time != 0 {
-			fieldCount++
-		}
-		if loss.Possible {
-			fieldCount++
+		for _, isPresent := range []bool{
+			loss.LastIndex != 0, loss.LastEpoch != 0, loss.Next != "", loss.Time != 0, loss.Possible,
+		} {
+			if isPresent {
+				fieldCount++
+			}
 		}
 		if loss.UndecidedCount != 0 {
 			fieldCount += 2
@@ -30,6 +28,12 @@ func appendLosses(buffer []byte, protocol resp.Protocol, losses []service.Loss) 
 		buffer = appendTextField(buffer, "state", loss.State)
 		if loss.LastIndex != 0 {
 			buffer = appendIntegerField(buffer, "last_index", int64(loss.LastIndex))
+		}
+		if loss.LastEpoch != 0 {
+			buffer = appendIntegerField(buffer, "last_epoch", int64(loss.LastEpoch))
+		}
+		if loss.Next != "" {
+			buffer = appendTextField(buffer, "next", loss.Next)
 		}
 		if loss.Time != 0 {
 			buffer = appendIntegerField(buffer, "time", loss.Time)
@@ -55,6 +59,7 @@ func ParseLosses(reply resp.Value) ([]service.Loss, error) {
 		loss := service.Loss{
 			Epoch: uint64(element.GetField("epoch").Integer), AfterIndex: uint64(element.GetField("after_index").Integer),
 			LastIndex: uint64(element.GetField("last_index").Integer), State: element.GetField("state").GetText(),
+			LastEpoch: uint64(element.GetField("last_epoch").Integer), Next: element.GetField("next").GetText(),
 			Time: element.GetField("time").Integer, Possible: element.GetField("possible").Integer != 0,
 			UndecidedCount: int(element.GetField("undecided_count").Integer), Tables: []string{},
 		}

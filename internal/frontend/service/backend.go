@@ -61,6 +61,6 @@ type Commands interface {
 	// ReadChanges returns a page of the change feed for the login that GetIdentity finds in ctx.
 	ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error)
 	// ListLosses and RunAdmin implement the methods of Access with those names.
-	ListLosses(ctx context.Context, access Access) ([]Loss, error)
+	ListLosses(ctx context.Context, access Access, cursor string) ([]Loss, error)
 	RunAdmin(ctx context.Context, access Access, operation string, body []byte) ([]byte, error)
 }

@@ -303,13 +303,15 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 			continue
 		}
 		var limit string
-		if loss.LastIndex != 0 && loss.IsPossible {
-			limit = fmt.Sprintf(" if 'quorate losses' includes their indexes, up to index %d", loss.LastIndex)
-		} else if loss.LastIndex != 0 {
-			limit = fmt.Sprintf(" if they were suspended in the restored backup, up to index %d", loss.LastIndex)
-		}
-		if loss.IsListed {
+		switch {
+		case loss.IsListed:
 			limit = "; 'quorate losses --writes' lists them"
+		case loss.LastIndex != 0:
+			limit = fmt.Sprintf(" if 'quorate losses' includes their indexes, up to index %d", loss.LastIndex)
+		case loss.LastEpoch != 0:
+			limit = fmt.Sprintf(", and so are those of the later epochs up to %d", loss.LastEpoch)
+		case loss.MayIncludeSurvivors():
+			limit = " if 'quorate losses' includes their indexes"
 		}
 		verb := "are"
 		if loss.IsPossible {

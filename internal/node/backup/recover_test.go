@@ -57,7 +57,13 @@ func recoverRows(t *testing.T, paths ...string) (rows []string, losses []metadat
 	for _, row := range stored {
 		rows = append(rows, fmt.Sprintf("%s@%s", row.Key, row.Version))
 	}
-	return rows, created.State.Losses
+	// The new cluster's epoch is random, so LastEpoch is checked here and omitted from the result.
+	for _, loss := range created.State.Losses {
+		require.Less(t, loss.LastEpoch, created.State.Epoch)
+		loss.LastEpoch = 0
+		losses = append(losses, loss)
+	}
+	return rows, losses
 }
 
 func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {

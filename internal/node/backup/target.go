@@ -116,6 +116,16 @@ func listTailLosses(state *metadata.State, last api.Position) (losses []metadata
 	return losses
 }
 
+// extendLastTailLoss extends the tail loss of old's last epoch up to the new cluster's epochs. The old cluster may have
+// acknowledged writes in epochs that old does not know.
+func (r *Result) extendLastTailLoss(old *metadata.State) {
+	for i := range r.Losses {
+		if loss := &r.Losses[i]; loss.Epoch == old.History[len(old.History)-1].Epoch && loss.LastIndex == 0 {
+			loss.LastEpoch = r.mergeEpoch - 1
+		}
+	}
+}
+
 // deriveState sets r.State from the other fields.
 func (r *Result) deriveState(old *metadata.State, target *Target) (err error) {
 	// A cluster that already had such names may keep them, since its scopes can refer to them.
@@ -124,6 +134,7 @@ func (r *Result) deriveState(old *metadata.State, target *Target) (err error) {
 		return caseErr
 	}
 	r.mergeEpoch = cmp.Or(r.mergeEpoch, metadata.DrawRestoredEpoch(old.Epoch))
+	r.extendLastTailLoss(old)
 	previous, last := *old, r.Position
 	previous.Epoch, previous.Losses = r.mergeEpoch, slices.Concat(old.Losses, r.Losses)
 	if r.MergedCount > 0 {

@@ -113,6 +113,9 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 		if loss.IsPossible {
 			format = "Writes of epoch %d above index %d to %s may be lost; no acknowledgement of one is known"
 		}
+		if loss.MayIncludeSurvivors() {
+			format += "; 'quorate losses' has their exact indexes"
+		}
 		add(api.EventLoss, getLossID(loss), format, loss.Epoch, loss.AfterIndex, joinTableNames(next, loss.Tables))
 	}
 	getName := func(member metadata.Member) string { return member.Name }

@@ -43,6 +43,8 @@ type Config struct {
 	// SendRequests passes a router's batch to the leader, and Propose commits a compression dictionary.
 	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
 	Propose      func(metadata.Command) error
+	// Store is nodebackend.Config.Store.
+	Store nodebackend.Store
 	// IsUnjoined leaves the first SetState to the test.
 	IsUnjoined bool
 }
@@ -77,7 +79,7 @@ func Start(t testing.TB, config Config) *Node {
 			Host: node.Loop, Post: node.Loop.Post, PostAndRun: node.Loop.PostAndRun,
 			Propose: config.Propose, InputBudgetBytes: config.InputBudgetBytes,
 		},
-		Backend: nodebackend.Config{MaxInputAge: config.MaxInputAge},
+		Backend: nodebackend.Config{MaxInputAge: config.MaxInputAge, Store: config.Store},
 		Links:   linkserver.Config{SendRequests: config.SendRequests},
 		RESP:    respserver.Config{IsRestart: config.IsRestart},
 	})

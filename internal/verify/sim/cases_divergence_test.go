@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,9 +12,8 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// This expected failure asserts the wrong behaviour in journal/bugs/f283-divergence-names-merged-writes.md.
-// Correct: no loss record names the merged write. Three faulty disks exceed what five data nodes tolerate.
-func TestKnownBugF283LossRecordOfADivergedNodeNamesAMergedWrite(t *testing.T) {
+// Three faulty disks exceed what five data nodes tolerate. See journal/bugs/f283-divergence-names-merged-writes.md.
+func TestLossRecordOfADivergedNodeOmitsAMergedWrite(t *testing.T) {
 	s := newScenario(t, topology{5, 1, true})
 	holder, restored, diverged := s.findNode("a1"), s.findNode("b1"), s.findNode("c1")
 	s.commitWrite("all", newPut("bookings", "earlier", "1"))
@@ -62,11 +62,19 @@ func TestKnownBugF283LossRecordOfADivergedNodeNamesAMergedWrite(t *testing.T) {
 
 	// Only the server proposes this command, so the test applies it to a copy of the state.
 	proposal := &metadata.Proposal{Operator: &metadata.OperatorCommand{Command: command}}
-	losses := metadata.ReplicatedState{State: s.state}.ApplyProposal(proposal).State.Losses
-	require.Len(t, losses, len(s.state.Losses)+1)
-	added := losses[len(losses)-1]
-	require.Equal(t, merged.Epoch, added.Epoch)
-	require.Less(t, added.AfterIndex, merged.Index)
+	state := metadata.ReplicatedState{State: s.state}.ApplyProposal(proposal).State
+	require.Len(t, state.Losses, len(s.state.Losses)+1)
+	added, store := &state.Losses[len(state.Losses)-1], s.findLeader().process.store
 	require.Contains(t, added.Tables, s.state.FindTable("bookings").ID)
+	require.True(t, state.HasFinalMarkers(store.GetApplied()))
+	page, err := state.ReadLossPage(store, added, 0)
+	require.NoError(t, err)
+	isListed := func(position api.Position) bool {
+		return added.Epoch == position.Epoch && slices.ContainsFunc(page.Runs, func(run metadata.IndexRun) bool {
+			return run.AfterIndex < position.Index && (run.LastIndex == 0 || position.Index <= run.LastIndex)
+		})
+	}
+	require.True(t, isListed(lost))
+	require.False(t, isListed(merged))
 	s.expectedChecker = CheckerDurability
 }
