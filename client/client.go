@@ -67,7 +67,6 @@ type Client struct {
 	options     Options
 	pool        *pool
 	recent      positionCache
-	unanswered  unansweredIDs
 	// fallbackAddress is the last node that has served a cursor which the current one lacked, or nil.
 	fallbackAddress atomic.Pointer[string]
 }

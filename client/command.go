@@ -92,14 +92,13 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 	}
 	retryDeadline := cmp.Or(command.startTime, time.Now()).Add(command.replyTimeout + c.options.RetryTimeout)
 	command.replyTimeout += c.options.ReplyTimeout
-	mayHaveEffect, hasUnansweredAttempt, hasRenewedLogin := false, false, false
+	mayHaveEffect, hasRenewedLogin := false, false
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		result := c.runAttempt(ctx, command)
 		if result.err == nil {
 			return result.reply, nil
 		}
 		mayHaveEffect = mayHaveEffect || result.mayHaveEffect
-		hasUnansweredAttempt = hasUnansweredAttempt || result.isUnanswered
 		mayRetry := (result.isNodeFailure || (result.hasLoginEnded && !hasRenewedLogin)) &&
 			(!mayHaveEffect || command.requestID != "") && !hasDeadlinePassed(retryDeadline)
 		hasRenewedLogin = hasRenewedLogin || result.hasLoginEnded
@@ -111,10 +110,6 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 			}
 		}
 		if !mayRetry || !sleepWithJitter(ctx, backoff) || hasDeadlinePassed(retryDeadline) {
-			if hasUnansweredAttempt && command.requestID != "" {
-				c.unanswered.addID(command.requestID)
-			}
-			mayHaveEffect = mayHaveEffect || (command.hasCallerID && c.unanswered.mayContradict(command.requestID, result.err))
 			return resp.Value{}, newCallError(ctx, result.err, command, mayHaveEffect)
 		}
 	}
@@ -212,8 +207,9 @@ func (e *Error) isSinceRefusal() bool {
 	return (e.Code == ErrRefused && e.hasReason(api.ErrorFencedResend)) || e.hasReason(api.ErrorStaleSince)
 }
 
-// newCallError returns an error that is true of every attempt; lastErr speaks only for the last. The leader records
-// a CONFLICT under the request ID. Any other error leaves an earlier attempt open: a paused node can still forward it.
+// newCallError returns an error that is true of every attempt; lastErr speaks only for the last. A CONFLICT and a
+// cancellation are records of the request ID. After any other error, a paused node may still forward an earlier attempt,
+// unless transaction.confirmFinalError finds otherwise.
 func newCallError(ctx context.Context, lastErr error, command *command, mayHaveEffect bool) *Error {
 	err := convertError(lastErr)
 	isReply := err.cause == nil
@@ -229,7 +225,8 @@ func newCallError(ctx context.Context, lastErr error, command *command, mayHaveE
 		err.Code = ErrUnknown
 		err.Message = refusal.Message
 	}
-	if !mayHaveEffect || err.Code == ErrUnknown || (err.Code == ErrConflict && command.requestID != "") {
+	isRecorded := command.requestID != "" && (err.Code == ErrConflict || err.hasReason(api.ErrorCancelled))
+	if !mayHaveEffect || err.Code == ErrUnknown || isRecorded {
 		return err
 	}
 	if isReply && !command.isNodeFailure(lastErr) {

@@ -10,8 +10,9 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-// maxSinceRefusals allows for a cached position that is outdated, and for a failover right after its refresh.
-const maxSinceRefusals = 3
+// maxGeneratedIDCount bounds the requests of one call. It allows for a cached position that is outdated, and for a
+// failover right after its refresh.
+const maxGeneratedIDCount = 3
 
 // transaction is one call of Commit.
 type transaction struct {
@@ -45,7 +46,11 @@ func (c *Client) Commit(ctx context.Context, options WriteOptions, operations ..
 			return Receipt{}, err
 		}
 	}
-	return t.sendRequest(ctx, cmp.Or(options.RequestID, rand.Text()), options.Since)
+	receipt, err := t.sendRequest(ctx, cmp.Or(options.RequestID, rand.Text()), options.Since)
+	if failure, isFailure := errors.AsType[*Error](err); isFailure && failure.lastReply != nil {
+		return Receipt{}, t.confirmFinalError(ctx, failure)
+	}
+	return receipt, err
 }
 
 func validateOperations(operations []Operation) error {
@@ -70,9 +75,12 @@ func validateOperations(operations []Operation) error {
 // position, so only an idle Client asks for one. The cache's age is a hint and no more: the clock may have stopped, the
 // cluster may have been restored, and a fence needs a position of a later epoch. The leader then refuses the SINCE.
 // If no attempt can have had an effect, the transaction starts again as another request, with a new position.
+//
+// It also starts again if a resend finds the ID cancelled. The reply to an earlier attempt was then a final error that
+// has not arrived, and the caller needs either its cause or a receipt.
 func (t *transaction) sendAsNewRequest(ctx context.Context) (receipt Receipt, err error) {
 	since := t.client.recent.getPosition(t.startTime)
-	for range maxSinceRefusals {
+	for range maxGeneratedIDCount {
 		if since == (Position{}) {
 			since, err = t.client.fetchPosition(ctx, writeClass+t.scope, t.startTime)
 			if err != nil {
@@ -84,12 +92,38 @@ func (t *transaction) sendAsNewRequest(ctx context.Context) (receipt Receipt, er
 		if isFailure && failure.lastReply != nil {
 			return t.resolveOutcome(ctx, failure)
 		}
-		if !isFailure || !failure.needsNewerSince {
-			break
+		switch {
+		case isFailure && failure.needsNewerSince:
+			since = Position{}
+		case !isFailure || !failure.hasReason(api.ErrorCancelled) || t.hasTimedOut():
+			return receipt, err
 		}
-		since = Position{}
 	}
 	return receipt, err
+}
+
+func (t *transaction) hasTimedOut() bool {
+	return hasDeadlinePassed(t.startTime.Add(t.client.options.RetryTimeout))
+}
+
+// confirmFinalError returns the error of the last attempt if that has cancelled the ID, and otherwise unknown. The error
+// itself does not show that, because a leader cancels nothing before its cluster's upgrade to 0.5.0 is finalized.
+func (t *transaction) confirmFinalError(ctx context.Context, unknown *Error) *Error {
+	last := unknown.lastReply
+	if last.isAttemptOnly || (last.Code != ErrRefused && last.Code != ErrAborted) {
+		return unknown
+	}
+	outcome, _ := t.fetchOutcome(ctx, unknown.RequestID) // A failure leaves no state.
+	if outcome.State != api.OutcomeCancelled.String() {
+		return unknown
+	}
+	return last
+}
+
+func (t *transaction) fetchOutcome(ctx context.Context, requestID string) (Outcome, error) {
+	query := newCommand("OUTCOME", requestID)
+	query.class, query.startTime = readClass, t.startTime
+	return runAndDecode(ctx, t.client, query, (*decoder).decodeOutcome)
 }
 
 // resolveOutcome cancels a request whose last attempt failed while an earlier one is still open. It is only for

@@ -22,13 +22,15 @@ const (
 	ErrNoPermission Code = "NOPERM"
 	// ErrConflict reports a failed condition. It is final: those operations never take effect under that request ID.
 	ErrConflict Code = "CONFLICT"
-	// ErrRefused reports a command that the cluster did not admit, or that reached no node.
+	// ErrRefused reports a command that the cluster did not admit, or that reached no node. Under the caller's
+	// own RequestID it is final, like ErrAborted: a retry needs a new RequestID.
 	ErrRefused Code = "REFUSED"
-	// ErrAborted reports a write whose scope's floor was not met in time.
+	// ErrAborted reports a write whose scope's floor was not met in time, or whose RequestID is cancelled. It is
+	// final: no write under that RequestID takes effect.
 	ErrAborted Code = "ABORTED"
 	// ErrUnknown reports a write that may have taken effect, or still may. Repeat it with Error.RequestID and
 	// Error.Since, or pass them to CancelSince. A write under the caller's own RequestID also gets it instead of
-	// ErrRefused if no leader has looked the ID up, because an earlier call may have used it.
+	// ErrRefused or ErrAborted if no leader has cancelled the ID, because an earlier call may have used it.
 	ErrUnknown Code = "UNKNOWN"
 	// ErrLost reports, from Await or a read with the option After, an acknowledged write that was later lost, and from
 	// a read of a Snapshot, that it has expired or is lost.
@@ -55,7 +57,7 @@ type Error struct {
 	reply *api.Error
 	// needsNewerSince says that no attempt had an effect, and that one with a newer SINCE may be admitted.
 	needsNewerSince bool
-	// isAttemptOnly says that the error was found without a lookup of the request ID, whose other attempts it ignores.
+	// isAttemptOnly says that the error says nothing about the other attempts under the request ID.
 	isAttemptOnly bool
 	// lastReply is the definite error of the last attempt, if the call is ErrUnknown only because of an earlier one.
 	lastReply *Error

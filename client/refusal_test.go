@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,26 +27,44 @@ func TestRefusedAttemptIsDefiniteOnlyUnderAGeneratedID(t *testing.T) {
 	}
 }
 
-func TestRefusalAfterAnUnansweredCallIsUnknown(t *testing.T) {
-	for reply, expected := range map[string]client.Code{
-		"REFUSED the floor is unreachable" + api.AllAttemptsSuffix: client.ErrUnknown,
-		"ABORTED the floor was not met":                            client.ErrUnknown,
-		"ABORTED the ID was cancelled [reason=cancelled]":          client.ErrAborted,
+func TestErrorAfterAnUnansweredAttemptIsDefiniteOnceTheIDIsCancelled(t *testing.T) {
+	const refusal = "REFUSED the floor is unreachable" + api.AllAttemptsSuffix
+	for _, test := range []struct {
+		reply, outcome string
+		expected       client.Code
+	}{
+		{refusal, "cancelled", client.ErrRefused},
+		{"ABORTED the floor was not met", "cancelled", client.ErrAborted},
+		{"ABORTED the ID is cancelled [reason=cancelled]", "not_found", client.ErrAborted},
+		{refusal, "not_found", client.ErrUnknown},
+		{"ABORTED the floor was not met", "aborted", client.ErrUnknown},
+		{"UNKNOWN id=x overload [reason=overload attempt=REFUSED]", "not_found", client.ErrUnknown},
 	} {
-		var isAnswering atomic.Bool
-		node := startPositionNode(t, func(string) string {
-			if isAnswering.Load() {
-				return "-" + reply + "\r\n"
+		var attemptCount atomic.Int64
+		node := startPositionNode(t, func(command string) string {
+			switch {
+			case strings.HasPrefix(command, "OUTCOME"):
+				return "%1\r\n+state\r\n+" + test.outcome + "\r\n"
+			case attemptCount.Add(1) == 1:
+				return closeConnection
+			default:
+				return "-" + test.reply + "\r\n"
 			}
-			return closeConnection
 		})
-		database := newClient(t, client.Options{RetryTimeout: 50 * time.Millisecond}, node)
+		database := newClient(t, client.Options{}, node)
 		_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "x"}, client.Delete("t", "k"))
-		require.ErrorIs(t, err, client.ErrUnknown)
-		isAnswering.Store(true)
-		_, err = database.Commit(t.Context(), client.WriteOptions{RequestID: "x"}, client.Delete("t", "k"))
-		require.ErrorIs(t, err, expected, reply)
-		_, err = database.Commit(t.Context(), client.WriteOptions{RequestID: "y"}, client.Delete("t", "k"))
-		require.EqualError(t, err, api.ParseError(reply).Error())
+		require.ErrorIs(t, err, test.expected, test)
 	}
+}
+
+func TestCancelledGeneratedIDIsReplaced(t *testing.T) {
+	const cancelled = "-ABORTED the ID is cancelled [reason=cancelled]\r\n"
+	node := startScriptedNode(t, closeConnection, cancelled, receiptReply)
+	require.NoError(t, node.deleteKey(t, client.WriteOptions{}))
+	require.Equal(t, []string{"TXN ID A SINCE 1:1", "TXN ID A SINCE 1:1", "TXN ID B SINCE 1:1"}, node.listCommands())
+
+	require.ErrorIs(t, startScriptedNode(t, cancelled).deleteKey(t, client.WriteOptions{}), client.ErrAborted)
+
+	node = startScriptedNode(t, "-ABORTED the floor was not met\r\n", receiptReply)
+	require.ErrorIs(t, node.deleteKey(t, client.WriteOptions{}), client.ErrAborted, "a first error is not retried")
 }

@@ -19,9 +19,9 @@ func (t *transaction) prepareResend(ctx context.Context, requestID string) (err 
 		since, err = t.client.fetchPosition(ctx, writeClass+t.scope, t.startTime)
 	}
 	// After an earlier failure, the one attempt reports the cause in the terms of the request ID.
-	if err != nil && hasDeadlinePassed(t.startTime.Add(t.client.options.RetryTimeout)) {
+	if err != nil && t.hasTimedOut() {
 		err = markAttemptOnly(err)
-		return newCallError(ctx, err, t.newCommand(requestID, since), t.client.unanswered.mayContradict(requestID, err))
+		return newCallError(ctx, err, t.newCommand(requestID, since), false)
 	}
 	t.newResend = func(ctx context.Context) *command {
 		resendSince := t.chooseResendSince(ctx, requestID, since)
@@ -42,9 +42,7 @@ func (t *transaction) chooseResendSince(ctx context.Context, requestID string, s
 		return Position{}
 	}
 	// Only the leader is sure to know every fence.
-	query := newCommand("OUTCOME", requestID)
-	query.class, query.startTime = readClass, t.startTime
-	outcome, err := runAndDecode(ctx, t.client, query, (*decoder).decodeOutcome)
+	outcome, err := t.fetchOutcome(ctx, requestID)
 	switch {
 	case err != nil, outcome.State == api.OutcomeInDoubt.String() && t.mayPassFence(ctx, since):
 		return Position{}

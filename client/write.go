@@ -32,7 +32,8 @@ type WriteOptions struct {
 	// Scope is a scope's name or text. The default is the table's default scope.
 	Scope string
 	// RequestID makes the write take effect at most once: while the cluster remembers it, the same user and
-	// operations get the first receipt or conflict, and other operations get ErrInvalid. The default is a random ID.
+	// operations get the first receipt or conflict, and other operations get ErrInvalid. ErrRefused and ErrAborted
+	// cancel it, so do not derive it from a key. The default is a random ID.
 	RequestID string
 	// Since is a position that the caller saw before the first attempt with RequestID, such as that of GetPosition.
 	// If the cluster may have forgotten IDs that old, the write fails with ErrUnknown instead of taking effect again.

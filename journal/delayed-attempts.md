@@ -1,5 +1,7 @@
 # An attempt that arrives after its resend was refused
 
+Release 0.5.0 replaced this mechanism with [final errors](final-errors.md).
+
 **Problem.** `REFUSED` and `ABORTED` are not outcomes: release 0.2.0 lets a client retry with the same bytes. So a first attempt that arrived
 after such a reply committed as a retry. In the simulator, a gateway that was cut off answered `UNKNOWN`, the resend through another node got
 `REFUSED` or `ABORTED`, the link healed, and the write took effect (`TestAnsweredAttemptHasNoEffectAfterItsResendFailed`).

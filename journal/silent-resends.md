@@ -35,7 +35,7 @@ router and the HTTP handler. They still give `REFUSED`, and do not retry an over
 
 Of seeds 1 to 400, 18 fail if a fence's refusal is marked. None fails without the confirmation of the epoch, which has a directed test.
 
-**What remains.** An attempt that is still in a paused proxy when its resend is refused is the same bytes as the retry that the docs allow, so
+**What remained** until [final errors](final-errors.md) took the fourth option. An attempt that is still in a paused proxy when its resend is refused is the same bytes as the retry that the docs allow, so
 it [can take effect afterwards](delayed-attempts.md). Only the third or fourth option, or `CANCEL`, excludes that. `NOAUTH` and `NOPERM` after a revocation speak only for
 their attempt: `UNKNOWN` would hide every missing right.
 

@@ -40,11 +40,15 @@ async function createBooking(sailing: string, booking: string): Promise<void> {
     const receipt = await runCommand<Receipt>("TXN", ...options, ...putBooking, ...takeCapacity);
     console.log(`${booking}: booked at ${receipt.position} under ${receipt.rule}, capacity now ${receipt.results[0]}`);
   } catch (error) {
-    const reason = /^CONFLICT operation=\d+ reason=(\w+)/.exec(error instanceof Error ? error.message : "")?.[1];
+    const message = error instanceof Error ? error.message : "";
+    const reason = /^CONFLICT operation=\d+ reason=(\w+)/.exec(message)?.[1];
     if (reason === "exists") {
       console.log(`${booking}: already booked`);
     } else if (reason === "below_min") {
       console.log(`${booking}: sold out`);
+    } else if (/^(REFUSED|ABORTED) /.test(message)) {
+      // These errors are final for the ID, so no attempt of this call takes effect.
+      throw new Error(`${booking} is not booked; repeat the call to retry with a new ID`, { cause: error });
     } else {
       // Any other error speaks only for the last attempt, and ioredis may have made an earlier one.
       throw new Error(`${booking} may be booked; repeat the call to find out`, { cause: error });
@@ -55,7 +59,7 @@ async function createBooking(sailing: string, booking: string): Promise<void> {
 try {
   await database.connect();
   const sailing = `sailing-${randomUUID().slice(0, 8)}`;
-  await runCommand<Receipt>("PUT", "sailings", sailing, CAPACITY, "ID", sailing);
+  await runCommand<Receipt>("PUT", "sailings", sailing, CAPACITY, "ID", randomUUID());
   await Promise.all(Array.from({ length: CUSTOMER_COUNT }, (_, customer) => createBooking(sailing, `${sailing}/${customer}`)));
 
   const remaining = await runCommand<{ value: string }>("GET", "sailings", sailing);

@@ -5,11 +5,11 @@ import (
 	"strings"
 )
 
-// A Redis library or a proxy resends a write without telling its caller, to any node or router. The caller takes the
-// last reply for that of the only attempt, and REFUSED tells it that the write had no effect. Only the write leader can
-// know that of an ID that the client chose, after it has looked the ID up. So it marks those refusals, and the process
-// that answers the client turns every other refusal into UNKNOWN. A caller that knows all of its attempts recovers the
-// refusal from that reply. See journal/silent-resends.md.
+// A Redis library or a proxy resends a write without telling its caller, to any node or router, and may deliver the first
+// attempt after the resend. The caller takes the last reply for that of the only attempt, and REFUSED or ABORTED tells
+// it that the write has no effect. Only the write leader can ensure that for an ID that the client chose: it looks the ID
+// up, and cancels it. So it marks those refusals, and the process that answers the client turns every other refusal into
+// UNKNOWN. A caller that knows all of its attempts recovers the cause from that reply. See journal/final-errors.md.
 
 const (
 	// AllAttemptsSuffix ends the message of a refusal that the leader has marked.
@@ -17,7 +17,8 @@ const (
 	refusedAttemptPrefix = "this attempt had no effect, but an earlier one may have: "
 )
 
-// MarkAllAttempts returns a copy of the refusal e that speaks for every attempt that has reached a leader.
+// MarkAllAttempts returns a copy of the refusal e that speaks for every attempt. Before ClusterVersion5, that
+// excludes the attempts that have yet to reach a leader.
 func (e *Error) MarkAllAttempts() *Error {
 	return &Error{Code: e.Code, Message: e.Message + AllAttemptsSuffix, Reason: e.Reason, IsForAllAttempts: true}
 }
@@ -30,9 +31,10 @@ func (e *Error) CoversAllAttempts() bool {
 	return e.Code == CodeConflict || e.Code == CodeAborted
 }
 
-// DeniesEffect reports whether e tells a client that its request has had no effect, although an attempt could yet.
-func (e *Error) DeniesEffect() bool {
-	return e.Code == CodeErr || (e.CoversAllAttempts() && e.Code != CodeConflict)
+// NewProvisionalAbortError returns the form of abort that the leader sends for a write whose ID is not cancelled yet. It
+// is a refusal of one attempt, so no process can pass it to a client as a final error.
+func NewProvisionalAbortError(abort *Error) *Error {
+	return &Error{Code: CodeRefused, Message: abort.Message, Reason: ErrorProvisionalAbort, Dependent: abort.Dependent}
 }
 
 // ExplainToResender returns e for a client that may have sent the request before: e itself, unless it is a refusal of
@@ -44,7 +46,7 @@ func (e *Error) ExplainToResender(idText []byte) *Error {
 	return NewRefusedAttemptError(idText, e)
 }
 
-// NewRefusedAttemptError returns the UNKNOWN for an attempt that cause has stopped before any lookup of its ID.
+// NewRefusedAttemptError returns the UNKNOWN for an attempt that has failed with cause, which is not final for its ID.
 func NewRefusedAttemptError(idText []byte, cause *Error) *Error {
 	err := FormatUnknown(idText, refusedAttemptPrefix+cause.Error())
 	err.Reason = cause.Reason

@@ -42,9 +42,11 @@ const (
 	ErrorStaleSince ErrorReason = "stale_since"
 	// ErrorFencedResend refuses a write that a fenced table would accept with a recent SINCE.
 	ErrorFencedResend ErrorReason = "fenced_resend"
-	// ErrorCancelled marks the only ABORTED that is final.
+	// ErrorCancelled answers a write whose ID was cancelled before, by CANCEL or by a final error.
 	ErrorCancelled ErrorReason = "cancelled"
 	ErrorReusedID  ErrorReason = "reused_id"
+	// ErrorProvisionalAbort belongs to NewProvisionalAbortError. Gateways pass it to no client.
+	ErrorProvisionalAbort ErrorReason = "provisional_abort"
 	// The answering node has not applied a cursor of the change feed, has trimmed it, or has trimmed it and cannot
 	// read the archive. With ErrorCursorExpired, every node has trimmed it.
 	ErrorCursorAhead   ErrorReason = "cursor_ahead"

@@ -109,13 +109,9 @@ type Request struct {
 	// Origin, chosen by the gateway, is shared by its own attempts of one KindWrite, and tells them from the client's
 	// resends. It is 0 for a generated ID.
 	Origin uint32
-	// ArrivalTime, if HasArrivalTime, is the earliest forward.Contact.Time at which a write under a client's ID can have
-	// reached its gateway's machine. It needs ClusterVersion4.
-	HasArrivalTime bool
-	ArrivalTime    time.Duration
-	// FormerArrival is the same on the clock of an earlier leader, if the write arrived before its gateway had heard the
-	// present one. Otherwise it is zero.
-	FormerArrival LeaderTime
+	// CancelsID, chosen by the gateway, follows a provisional abort of a KindWrite. Unless another attempt has an
+	// outcome, the leader cancels the ID instead of executing the write. It needs ClusterVersion5.
+	CancelsID bool
 	// FirstEpoch, chosen by the gateway, is the epoch of the first attempt of a KindWrite. It is 0 for a client's
 	// own ID, whose earlier attempts no node can know.
 	FirstEpoch uint64

@@ -67,9 +67,7 @@ type Response struct {
 	Found   bool // KindGet.
 	InDoubt bool // KindGet and KindRange.
 	Outcome Outcome
-	// OpenRequestHash, unless 0, names a write under a client's ID that had no final outcome yet. It is not encoded.
-	OpenRequestHash uint64
-	Error           *Error
+	Error   *Error
 	// Receipt answers KindWrite, KindAwait and KindVerify. For KindOutcome and KindCancel, its Rule, ConfirmedBy and
 	// AtRisk say what the write has met so far.
 	Receipt Receipt
@@ -85,13 +83,10 @@ type Response struct {
 	// RequiredByteLimit, if positive, says that a read was deferred because its reply exceeds
 	// Request.ReplyByteLimit. No other field is then set.
 	RequiredByteLimit int
-	// NeedsRenewal says that a write was deferred because its client may have been answered since it was sent.
-	// No other field is then set.
-	NeedsRenewal bool
 }
 
 // IsDeferred reports whether the gateway must send the request again, followed by the later ones of its session.
-func (r *Response) IsDeferred() bool { return r.RequiredByteLimit > 0 || r.NeedsRenewal }
+func (r *Response) IsDeferred() bool { return r.RequiredByteLimit > 0 }
 
 // GetAcknowledged returns the position of the write that r tells a client to have committed, or zero.
 func (r *Response) GetAcknowledged() Position {

@@ -40,7 +40,7 @@ func (p *sincePosition) UnmarshalText(text []byte) error {
 type WriteFlags struct {
 	IfExists bool   `xor:"condition" help:"Fail if the key is absent."`
 	Scope    string `placeholder:"SCOPE" help:"Scope name or text (default: the table's default scope)."`
-	ID       string `name:"id" placeholder:"ID" help:"Request ID; repeating the write with it has no further effect (default: random)."`
+	ID       string `name:"id" placeholder:"ID" help:"Request ID; repeating the write with it has no further effect. REFUSED or ABORTED cancels it, so retry with a new one (default: random)."`
 	SinceFlag
 }
 

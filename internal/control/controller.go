@@ -166,6 +166,7 @@ func (c *controller) finishFailover(state *metadata.State) {
 			canImprove = rank.Unmet != winner.Rank.Unmet || !c.isDue(groupGraceUntil)
 		}
 	}
+	canImprove = canImprove || state.LeavesPossibleLoss(winner)
 	if (awaited == 0 || !canImprove || c.isDue(c.graceUntil)) && c.takeTick(&c.failoverAt, c.options.getRaftTick()) {
 		command := &metadata.SetLeader{Epoch: state.Epoch, Reports: reports, RecordsTornLogs: true}
 		c.group.submitProposal(&metadata.Proposal{SetLeader: command})

@@ -27,13 +27,11 @@ type failureDetector struct {
 	// slowNodes and hold are those of the LogReport of the last heartbeat.
 	slowNodes api.NodeSet
 	hold      metadata.Hold
-	refusals  refusalList
 }
 
 // assumeEarlierPromise runs once, at the start: an earlier process may have made a promise just before it.
 func (d *failureDetector) assumeEarlierPromise() {
 	d.promisedUntil = d.now + d.options.Lease
-	d.refusals.unlistedAt = d.now
 }
 
 // restartTimer gives the leader one lease to be heard.
@@ -47,7 +45,6 @@ func (d *failureDetector) makePromise(heartbeat *message) bool {
 	}
 	d.promisedEpoch = heartbeat.epoch
 	d.heardAt = d.now
-	d.refusals.observeHeartbeat(heartbeat)
 	d.promisedUntil = max(d.promisedUntil, d.now+d.limitLease(heartbeat))
 	if heartbeat.flag {
 		d.suspectAt = d.promisedUntil
@@ -86,10 +83,8 @@ func (d *failureDetector) isLatestEpoch(epoch uint64) bool {
 // receiveEpochQuery promises nothing, so reads never delay a failover.
 func (d *failureDetector) receiveEpochQuery(from api.NodeID, query *message) {
 	if d.isLatestEpoch(query.epoch) {
-		reply := message{kind: kindEpochReply, epoch: query.epoch, value: query.value, body: d.encodeWallTime()}
-		if reply.flag = query.flag; query.flag {
-			d.recordRefusals(query)
-		}
-		d.network.sendDirect(from, reply)
+		d.network.sendDirect(from, message{
+			kind: kindEpochReply, epoch: query.epoch, value: query.value, flag: query.flag, body: d.encodeWallTime(),
+		})
 	}
 }

@@ -126,7 +126,7 @@ func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
 			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount)
 		}
 		if isVersion4 {
-			body = n.detector.refusals.appendEarlier(appendUints(body, report.stealPercent), n.now, heartbeat.epoch)
+			body = appendUints(body, report.stealPercent)
 		}
 		n.network.sendDirect(from, message{
 			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,

@@ -24,7 +24,7 @@ const (
 	kindRaft           messageKind = iota + 1 // body: a Raft message; stamps: all
 	kindProposal                              // body: a proposal, for the controller
 	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: all; body: cluster time, lease, slow nodes[, probe]
-	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport[, a refusalList]]
+	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport]
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
 	kindStamps                                // stamps: gossip
@@ -40,7 +40,7 @@ const (
 	kindWaiver                                // value and epoch: the ID and incarnation of a member that is declared lost
 	kindLogQuery                              // no fields
 	kindLogReply                              // body: the sender's raftRecord
-	kindEpochQuery                            // epoch; value: send time; flag: refusals await the answers; body: their hashes
+	kindEpochQuery                            // epoch; value: send time; flag: set only by release 0.4.0, which needs it in the reply
 	kindEpochReply                            // epoch, value and flag of the query; body: wall time
 	kindPing                                  // value: send time
 	kindPong                                  // value of the ping
@@ -73,8 +73,6 @@ type message struct {
 	leaseLength time.Duration
 	probe       probeReport
 	isProbe     bool
-	// The times in refusals are relative to the time of sending.
-	refusals refusalList
 	// hold.EndsAt is relative to the time of sending.
 	hold      metadata.Hold
 	slowNodes api.NodeSet
@@ -146,7 +144,7 @@ func (m *message) decodeBody() error {
 			}
 		}
 		if m.kind == kindPromise {
-			m.refusals = readRefusalList(reader)
+			reader.Rest() // Release 0.4.0 appends a list of refusals.
 		}
 		return reader.Err()
 	case m.kind == kindAwaited:

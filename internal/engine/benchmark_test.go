@@ -137,9 +137,8 @@ func (l *benchmarkLeader) isServing() bool {
 	return <-result
 }
 
-func (*benchmarkLeader) ReportLog(metadata.LogReport)               {}
-func (*benchmarkLeader) RecordRefusals(uint64, host.Time, []uint64) {}
-func (*benchmarkLeader) Resign(uint64, api.NodeID, bool)            {}
+func (*benchmarkLeader) ReportLog(metadata.LogReport)    {}
+func (*benchmarkLeader) Resign(uint64, api.NodeID, bool) {}
 
 func (l *benchmarkLeader) ConfirmEpoch() {
 	l.loop.Post(func() {

@@ -95,7 +95,6 @@ func (n *scriptedNode) Run(queue host.Queue, work, done func()) {
 }
 
 func (n *scriptedNode) ReportLog(report metadata.LogReport)           { n.report = report }
-func (*scriptedNode) RecordRefusals(uint64, host.Time, []uint64)      {}
 func (*scriptedNode) ConfirmEpoch()                                   {}
 func (n *scriptedNode) Resign(_ uint64, successor api.NodeID, _ bool) { n.successor = &successor }
 
@@ -124,7 +123,7 @@ func (n *scriptedNode) publishView() {
 		view.LeaseUntil = s.now + scriptLease
 	}
 	if isLeader && !s.withholdsConfirmation {
-		view.ConfirmedAt, view.RefusalsRecordedAt = s.now, s.now
+		view.ConfirmedAt = s.now
 	}
 	n.engine.SetView(*view)
 }

@@ -24,7 +24,7 @@ type logAges struct {
 func (l *leader) describeContact(now host.Time) forward.Contact {
 	if !l.isServing {
 		// The store may be far behind the log.
-		return forward.Contact{WriteOutage: l.outage.cause, ElectedAt: l.electedAt}
+		return forward.Contact{WriteOutage: l.outage.cause}
 	}
 	horizon, ages := l.engine.config.Store.GetRequestHorizon(), &l.logAges
 	if ages.markedAt != 0 {
@@ -36,10 +36,8 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 		SafeIndex:   l.grants.GetReleasedIndex(),
 		StaleIndex:  max(horizon.StaleIndex, ages.marks.GetStaleIndex()),
 		WriteOutage: l.outage.cause,
-		ElectedAt:   l.electedAt,
 
 		HasInteractiveClients: now < l.interactiveUntil,
 		HasParallelReads:      l.engine.config.Options.ParallelReads && !l.engine.config.Options.TrustClocks,
-		UnloggedCount:         l.sequencer.GetUnloggedCount(),
 	}
 }

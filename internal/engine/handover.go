@@ -179,7 +179,7 @@ func (l *leader) advanceHandover(now host.Time) bool {
 		// Without the backlog, it would lose the election to this node's longer log.
 		h.deadline = now + drainTimeout
 	}
-	return (l.isDrained() && !l.streams.hasHeldRefusals()) || now >= h.deadline
+	return l.isDrained() || now >= h.deadline
 }
 
 // isOnlyLocalDiskFull reports whether the disk lacks space while a successor could accept writes.

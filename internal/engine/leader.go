@@ -63,16 +63,15 @@ type leader struct {
 	// checkAt is when runPeriodicChecks is due.
 	checkAt host.Time
 	// promisedAt is the last metadata.View.PromisedAt that progress has followed.
-	promisedAt    host.Time
-	rounds        roundPacer
-	refusalRounds refusalPacer
-	clock         leaderClock
-	handover      *handover
-	placement     placement
-	reports       reports
-	logAges       logAges
-	outage        writeOutage
-	issuer        overload.Issuer
+	promisedAt host.Time
+	rounds     roundPacer
+	clock      leaderClock
+	handover   *handover
+	placement  placement
+	reports    reports
+	logAges    logAges
+	outage     writeOutage
+	issuer     overload.Issuer
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.
 	interactiveUntil host.Time
 	// needsHints says that replicas read the keys that memory does not serve.
@@ -108,7 +107,6 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 		config.Options.MaxOverlayBytes)
 	l.issuer.SpareRate = config.Options.SpareRate
 	l.issuer.MinBatchInterval = config.Options.MinBatchInterval
-	l.sequencer.ElectedAt = now
 	l.sequencer.Administer = l.administer
 	l.sequencer.ReadLoad.DetectDiskRead = config.DetectDiskRead
 	l.expirer = txn.NewExpirer(l.sequencer)
@@ -179,7 +177,6 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	if hasLease {
 		l.leaseHeldAt = now
 		if l.isServing && isSequencing {
-			l.sequencer.EarlierRefusals = e.view.EarlierRefusals
 			deadline = l.sequenceRequests(now)
 			l.expirer.UsesReserve = l.mayExpireInReserve()
 			deadline = min(deadline, l.expirer.Advance(now, e.view.Time.PassedMicros/1000))
@@ -202,9 +199,6 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	for _, s := range l.streams.ready {
 		s.reply.Contact = contact
 		s.reply.NodeNames = l.names.selectForStream(s)
-		if s.needsTime {
-			s.reply.Contact.Time = max(now-l.electedAt, 1)
-		}
 		s.refuseExpired(now)
 		if dueAt := s.flushedAt + s.credits.BatchInterval; now < dueAt && isSequencing {
 			deadline = min(deadline, dueAt)
@@ -217,7 +211,6 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		// A gateway resends its backlog on the first reply. Until the epoch has started, that would only queue.
 		if l.isServing || now-l.electedAt > firstReplyTimeout {
 			l.holdUnrecorded(now, s, hasLease)
-			s.reply.Responses = s.gate.filterRefusals(now, s.reply.Responses, l.proof, &l.refusalRounds)
 			s.applyGate(l.proof, &l.rounds)
 			s.flush(now, e.host, unixMillis)
 		}

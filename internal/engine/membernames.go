@@ -24,9 +24,9 @@ func (n *memberNames) setState(state *metadata.State) {
 	}
 }
 
-// selectForStream returns the forward.ReplyBatch.NodeNames of s. Only a gateway of api.ClusterVersion4 sets needsTime.
+// selectForStream returns the forward.ReplyBatch.NodeNames of s.
 func (n *memberNames) selectForStream(s *stream) *api.NodeNames {
-	if !s.needsTime || s.stateVersion >= n.stateVersion {
+	if s.stateVersion >= n.stateVersion {
 		return nil
 	}
 	return n.byNode

@@ -73,7 +73,6 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadat
 		batch := s.batches.At(s.openCount)
 		batch.opened = sequencer.OpenBatch(batch.Requests, batch.prepared)
 		batch.prepared = nil
-		batch.opened.Known = batch.Known
 		batch.opened.DeferralCount = batch.DeferralCount
 		s.openCount++
 	}

@@ -56,8 +56,7 @@ type stream struct {
 	// reply is the next reply batch. It is sent, even if empty, when isReplyDue is set.
 	reply      forward.ReplyBatch
 	isReplyDue bool
-	// needsTime and stateVersion are those of the last request batch.
-	needsTime    bool
+	// stateVersion is that of the last request batch.
 	stateVersion uint64
 	flushedAt    host.Time
 	// hasDelayedResponses says that reply or gate has responses of a paced pass. They too leave only under the lease.
@@ -90,7 +89,7 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	}
 	s.markReady()
 	s.receivedSequence++
-	s.needsTime, s.stateVersion = batch.NeedsTime, batch.StateVersion
+	s.stateVersion = batch.StateVersion
 	s.isReplyDue = s.isReplyDue || len(batch.Requests) == 0
 	batch.receivedAt = now
 	if len(batch.Requests) > 0 {

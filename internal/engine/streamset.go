@@ -99,10 +99,6 @@ func (s *stream) hasUnsentResponses() bool {
 		s.reply.UnconfirmedTag != 0
 }
 
-func (set *streamSet) hasHeldRefusals() bool {
-	return slices.ContainsFunc(set.ready, func(s *stream) bool { return s.gate.refusals.Len() > 0 })
-}
-
 // removeIdle follows the replies of a pass.
 func (set *streamSet) removeIdle(now host.Time, safeIndex uint64) {
 	set.ready = slices.DeleteFunc(set.ready, func(s *stream) bool {

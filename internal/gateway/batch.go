@@ -71,8 +71,6 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 		}
 		if call.IsAbandoned() {
 			g.failCall(call, ErrAbandoned)
-		} else if err := g.checkHeldAttempt(call, now); err != nil {
-			g.failCall(call, err)
 		} else {
 			g.sendCall(call, now)
 		}
@@ -82,8 +80,6 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 }
 
 func (g *Gateway) sendCall(call *Call, now host.Time) {
-	g.addKnowledge(call, now)
-	g.stampArrivalTime(call)
 	if call.ambiguous {
 		g.resendCount++
 	}
@@ -104,7 +100,10 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 	case call.isPipelined:
 		g.stream.pipeline.addCall(call)
 	}
-	if call.session != nil {
+	if call.Request.CancelsID {
+		// It follows the session's later calls, so the deferral of one of those must not discard it.
+		call.Request.Session = 0
+	} else if call.session != nil {
 		// The Tag of a session's first call is a unique number for it.
 		call.session.number = cmp.Or(call.session.number, g.lastTag+1)
 		call.Request.Session = call.session.number
@@ -159,8 +158,7 @@ func (g *Gateway) sendBatch(now host.Time) {
 	g.transmitBatch(&forward.RequestBatch{
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version - state.GrantUpdateCount,
 		DeferralCount: s.deferralCount, Requests: g.batch, HasServedInteractive: s.hasServedInteractive,
-		Known: g.takeBatchKnown(), ClusterVersion: state.ClusterVersion,
-		NeedsTime: state.GetClusterVersion() >= api.ClusterVersion4,
+		ClusterVersion: state.ClusterVersion,
 	})
 	g.batchTimes.SentAt = g.host.Now()
 	g.batchTimes = new(stages.Batch)

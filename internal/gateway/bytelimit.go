@@ -44,44 +44,22 @@ func (c *Call) raiseByteLimit(response *api.Response) {
 	c.observeReply(response.RequiredByteLimit)
 }
 
-// requeueDeferred queues a call that the leader deferred, unless it may not be renewed, followed by the later calls of its session,
-// which the leader discards.
+// requeueDeferred queues a read that the leader deferred, followed by the later calls of its session, which the leader
+// discards.
 func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now host.Time) {
-	isRefused := response.NeedsRenewal && !deferred.mayRenew(now)
-	switch {
-	case isRefused:
-		g.host.CountEvent("gateway_held_attempt_refused")
-	case response.NeedsRenewal:
-		g.host.CountEvent("gateway_write_renewed")
-		deferred.isRenewed = true
-	default:
-		g.host.CountEvent("gateway_read_deferred")
-		deferred.raiseByteLimit(response)
-	}
+	g.host.CountEvent("gateway_read_deferred")
+	deferred.raiseByteLimit(response)
 	deferred.queuedAt = now
 	if deferred.session != nil {
 		g.stream.deferralCount++
 	}
-	var calls, refused []*Call
-	if isRefused {
-		refused = append(refused, deferred)
-	} else {
-		calls = append(calls, deferred)
-	}
+	calls := []*Call{deferred}
 	hasQueuedCalls := false
 	for later := deferred.nextInSession; later != nil; later = later.nextInSession {
 		if g.stream.inFlight[later.Request.Tag] == later {
 			g.host.CountEvent("gateway_resend_after_deferral")
 			g.stream.removeCall(later)
 			later.queuedAt = now
-			// Otherwise the leader may defer each of them in turn. checkHeldAttempt withdraws a renewal that has expired.
-			later.isRenewed = response.NeedsRenewal && later.hasClientID()
-			if isRefused && deferred.followsRefusal && !later.mayRenew(now) {
-				// The leader would defer each of them in turn, and discard the others each time.
-				refused = append(refused, later)
-				continue
-			}
-			later.followsRefusal = later.followsRefusal || isRefused
 			calls = append(calls, later)
 		} else if !later.completed {
 			hasQueuedCalls = true
@@ -92,8 +70,5 @@ func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now ho
 	}
 	for _, call := range calls {
 		g.queues.push(call)
-	}
-	for _, call := range refused {
-		g.failCall(call, forward.ErrHeldAttempt)
 	}
 }

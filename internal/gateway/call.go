@@ -42,10 +42,6 @@ type Call struct {
 	Response api.Response
 	// Trace gets the times of the last attempt.
 	Trace stages.Trace
-	// ArrivedAt is the earliest time at which the request can have reached this process. The default is that of Submit.
-	ArrivedAt host.Time
-	// UnreadSince, unless 0, says that ArrivedAt omits a wait in a relay of release 0.3.0, which began after this.
-	UnreadSince host.Time
 	// arrivalContact is valid if hasArrivalContact is set. See SetArrivalContact.
 	arrivalContact    api.Position
 	hasArrivalContact bool
@@ -55,7 +51,6 @@ type Call struct {
 
 // progress is the gateway's record of a call.
 type progress struct {
-	heldAttempt
 	size     int
 	idSerial uint64 // Nonzero if the gateway generated the ID.
 	// number is the order of submission.
@@ -78,6 +73,8 @@ type progress struct {
 	firstContact api.Position
 	// ambiguous says that an earlier attempt may have been sequenced and was never answered.
 	ambiguous bool
+	// abortError is the cause of the abort for which Request.CancelsID is set, or nil.
+	abortError *api.Error
 	// isOvertaken says that a later call of the session may have taken effect before this GET's next attempt.
 	isOvertaken bool
 	// lostConnectionCount counts the calls of ReopenStream while the call was in flight.
@@ -100,8 +97,6 @@ type Output interface {
 type Session struct {
 	// Output, if set, holds back the session's large reads while it is congested.
 	Output Output
-	// Peer, if set, is asked before a write under a client's ID may follow another attempt.
-	Peer Peer
 	// IsAbandoned, which any goroutine may set, fails the session's calls instead of their next attempt.
 	IsAbandoned atomic.Bool
 	// HasInputEnded says that the client has either gone or closed only its sending half. It acts as IsAbandoned only

@@ -1,19 +1,55 @@
-// Package gateway carries client requests to the write leader. It batches them, gives each write an ID,
-// holds and resends them across a failover, and reports each error truthfully for all attempts together.
+// Package gateway carries client requests to the write leader. It batches them, gives each write an ID, resends them
+// across a failover, and reports each error truthfully for all attempts together.
 //
-// A call moves from a send queue to the stream's in-flight set, and back whenever the stream closes:
+// A Gateway is a state machine on one loop, and never blocks. Its problem is that a batch or its reply can be lost at
+// any time, while a client must see each pipelined command run once and in order. It therefore keeps every call until
+// its reply, and sends its calls on one *stream*: numbered batches to one leader, which sequences them in order or
+// resets the stream. Nothing is ever retransmitted within a stream. After a gap, a reset, a silence or a new leader, the
+// gateway closes the stream and starts again with what is unanswered, so one path recovers from every fault:
 //
 //	Submit ──> queues ──batch──> in flight ──reply──> Done
 //	   │         ^ ^                 │
-//	   v         │ └──stream closed──┘
+//	   v         │ └─────────────────┘ stream closed, read deferred, or write aborted
 //	ReadLocal ───┘ not served
+//
+// A call has these stages:
+//
+//  1. Submit stamps it with the gateway's contact (contact.go), reserves its memory (memory.go), and gives a write an ID
+//     (ids.go). The stamp comes first, because it must precede every wait. The ID precedes the first attempt, because
+//     only the ID makes a resend safe.
+//  2. A STALE or AFTER read goes to this node's store (local.go), and continues only if that cannot serve it.
+//  3. It waits in the queues (queues.go). Small calls pass other sessions' large and pipelined ones. A call that waits
+//     here for LeaderTimeout fails, and this is the only timeout: in flight, its scope decides how long it may take.
+//  4. Advance sends it in a batch (batch.go), as far as pacing, the leader's credits and the windows allow. The backlog
+//     thus stays here, where a call can still be refused, and not on the leader.
+//  5. Receive matches the response to the attempt by its tag (stream.go). It retains a write whose receipt a failover
+//     could lose (retention.go), and with parallel reads it delays rows until the epoch is confirmed (epochcheck.go).
+//  6. Three responses return the call to stage 3: a deferral of a read whose reply is too large (bytelimit.go), the abort
+//     of a write that it has read (result.go), and a provisional abort, for which the ID is cancelled (finalerrors.go).
+//  7. Done runs, with an error that is true of all attempts (result.go).
+//
+// A new stream takes these steps, in this order:
+//
+//   - It sends only probes until the leader has answered one. The leader has then discarded the older stream, so no
+//     earlier attempt can be sequenced after its resend.
+//   - It asks for the outcomes of the writes that a later command of their connection may have overtaken, and fails
+//     the calls that a resend would reorder (order.go).
+//   - It resends the others in their original order, with a small window at first if the backlog is long.
+//
+// These invariants hold:
+//
+//   - A call is in exactly one place: the local reads, the queues or the stream. Done runs exactly once.
+//   - Stream numbers and tags only grow, so no reply can match a later attempt.
+//   - The calls of one Session are sequenced in the order of Submit. A call that would violate that fails instead.
+//   - Once an attempt of a write has had no reply, the write gets a receipt, an error from the leader's lookup of its ID,
+//     or UNKNOWN. It never gets a refusal that speaks only for its last attempt.
+//   - A write's retention precedes its Done, so no client has a receipt that the list of lost writes could omit.
+//   - No decision on safety rests on this machine's clocks, which may stop with it. The leader's log bounds a call's age.
 package gateway
 
 import (
 	"cmp"
 	"time"
-
-	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
@@ -121,8 +157,6 @@ type Gateway struct {
 	hasContact   bool
 	onContactGap func()
 	getContact   func() api.Position
-	knownSamples deque.Deque[knownSample]
-	leaderClock  leaderClock
 	// leaderHealth is what the leader reported in its last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time
@@ -156,11 +190,10 @@ type Gateway struct {
 	decodeValue func([]byte) ([]byte, *api.Error)
 
 	// batch holds the requests of the batch under construction; it is empty outside Advance.
-	batch          []api.Request
-	batchWeight    int
-	batchKnowledge batchKnowledge
-	batchTimes     *stages.Batch
-	responses      []api.Response
+	batch       []api.Request
+	batchWeight int
+	batchTimes  *stages.Batch
+	responses   []api.Response
 }
 
 // New returns a Gateway. It refuses every call until the first SetView.
@@ -223,12 +256,11 @@ func (g *Gateway) Submit(call *Call) {
 	call.Request.Session = 0
 	call.Request.ReplyByteLimit = 0
 	call.Request.FirstEpoch = 0
-	call.Request.HasArrivalTime, call.Request.ArrivalTime = false, 0
+	call.Request.CancelsID = false
 	call.progress = progress{
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
 		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(),
 	}
-	call.ArrivedAt = cmp.Or(call.ArrivedAt, call.queuedAt)
 	g.stampContact(call)
 	g.hasPacedCall = g.hasPacedCall || call.IsPaced
 	isPipelined := g.detectPipeline(call)

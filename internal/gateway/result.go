@@ -28,6 +28,10 @@ func (g *Gateway) resolveCall(call *Call, response *api.Response, now host.Time)
 		g.queues.push(call)
 		return
 	}
+	if err.Reason == api.ErrorProvisionalAbort {
+		g.requeueAsCancellation(call, err, now)
+		return
+	}
 	g.failCall(call, err)
 }
 
@@ -45,6 +49,9 @@ func (g *Gateway) failCall(call *Call, err *api.Error) {
 	explained := call.explainError(g.ids.getText(call), err)
 	if explained != err {
 		g.host.CountEvent("gateway_unknown_outcome")
+	}
+	if call.abortError != nil {
+		explained = call.explainAbort(g.ids.getText(call), explained)
 	}
 	if call.ambiguous {
 		g.recordUnknownCall(call)

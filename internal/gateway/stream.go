@@ -52,7 +52,6 @@ type stream struct {
 	orderCheck    orderCheck
 	epochCheck    epochCheck
 	deferralCount uint64 // As in forward.RequestBatch.
-	known         forward.Known
 	// hasServedInteractive says that this gateway has answered a client without a pipeline since its last batch.
 	// hasInteractiveClients, from the last reply, says that some gateway recently has.
 	hasServedInteractive, hasInteractiveClients bool
@@ -165,15 +164,9 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s.confirmed = true
 	s.receivedSequence = batch.Sequence
 	s.receivedAt = now
-	if batch.Contact.Time != 0 {
-		g.leaderClock.addReading(g.view.State.Epoch, batch.Contact.Time, s.silentSince, now)
-		g.leaderClock.electedAt = batch.Contact.ElectedAt
-	}
 	s.silentSince = 0
 	g.updateContact(batch)
 	g.releaseSafeWrites(batch.Contact.SafeIndex)
-	s.known = forward.Known{LastIndex: batch.Contact.Position.Index, UnloggedCount: batch.Contact.UnloggedCount}
-	g.sampleKnown(batch.Contact.Position.Epoch, now)
 	g.repliedAt = now
 	g.confirmedStreamNumber = s.id.Number
 	s.hasInteractiveClients = batch.Contact.HasInteractiveClients
@@ -183,9 +176,6 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
 		sequenced := s.unsequenced.PopFront()
 		g.pacer.ObserveRoundTrip(now - sequenced.sentAt)
-		if batch.Contact.Time != 0 {
-			g.leaderClock.checkOffsets(batch.Contact.Time, sequenced.sentAt, now)
-		}
 		s.unsequencedBytes -= sequenced.size
 		s.windowBytes = min(s.windowBytes+slowStartGain*sequenced.size, g.options.WindowBytes)
 		s.pipeline.releaseBatch(&sequenced, now)

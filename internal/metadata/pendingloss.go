@@ -91,6 +91,12 @@ func (s *State) updatePendingLosses(previous History, fork uint64, coverage Cove
 	}
 }
 
+// LeavesPossibleLoss reports whether the election of winner would record a possible loss for a log grant. The report of a
+// further node may rule that out.
+func (s *State) LeavesPossibleLoss(winner *candidate) bool {
+	return s.findDoubtfulEpoch(winner.coverage) != 0
+}
+
 // findDoubtfulEpoch returns the last epoch that has served, if unaccounted nodes and uncertain or torn reporters meet
 // one of its log grants. Otherwise it returns 0.
 func (s *State) findDoubtfulEpoch(coverage Coverage) uint64 {

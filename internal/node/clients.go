@@ -55,8 +55,8 @@ type connectionAge struct {
 
 // newHTTPConnectionContext implements http.Server.ConnContext. Each request's context ends at discardClients.
 func newHTTPConnectionContext(_ context.Context, connection net.Conn) context.Context {
-	stream := connection.(*clientlistener.HTTPStream)
-	return context.WithValue(stream.GetRequestContext(), connectionAgeKey{}, &connectionAge{acceptedAt: time.Now()})
+	accepted := clientlistener.AdoptHTTPConnection(connection)
+	return context.WithValue(accepted.GetRequestContext(), connectionAgeKey{}, &connectionAge{acceptedAt: time.Now()})
 }
 
 // agingWriter ends its connection with the first reply after closeAt.

@@ -2,12 +2,11 @@ package node
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
 
-	"github.com/tervola/quorate/internal/frontend/arrival"
-	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/httpapi"
 	"github.com/tervola/quorate/internal/node/dashboard"
 )
@@ -31,8 +30,8 @@ func (n *node) newHTTPServer() *http.Server {
 }
 
 func (n *node) serveHTTP(server *http.Server, listener net.Listener) {
-	listener = &clientlistener.HTTPListener{
-		Listener: listener, Server: server, TLS: n.clientTLS, Monitor: &arrival.Monitor{ReadClock: n.clock.Now},
+	if n.clientTLS != nil {
+		listener = tls.NewListener(listener, n.clientTLS)
 	}
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		n.logger.Error("the HTTP server has stopped", "error", err)

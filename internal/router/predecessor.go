@@ -143,13 +143,9 @@ func (r *Router) importConnections(p *predecessor, listener *clientlistener.List
 		var files []*os.File
 		if files, err = p.channel.Receive(&message); len(files) > 0 {
 			count++
-			if markErr := r.importArrivalMark(&message, files[1:]); markErr != nil {
-				r.failureLog.Do(func() { r.logger.Warn("closing a relayed TLS connection", "error", markErr) })
-				_ = files[0].Close()
-			} else if accepted := listener.Adopt(files[0], message.Address); accepted != nil {
+			takeover.CloseFiles(files[1:]) // Release 0.4.0 adds shared memory to a TLS connection.
+			if accepted := listener.Adopt(files[0], message.Address); accepted != nil {
 				imports.Go(func() { r.importConnection(p, accepted, &message) })
-			} else {
-				r.server.ReleaseArrivalMark(message.ArrivalMark)
 			}
 		}
 		if message.Refusal != "" {
@@ -168,20 +164,10 @@ func (r *Router) importConnections(p *predecessor, listener *clientlistener.List
 	return nil
 }
 
-// importArrivalMark takes ownership of files, which have followed the socket of message.
-func (r *Router) importArrivalMark(message *takeover.Connection, files []*os.File) (err error) {
-	if len(files) > 0 {
-		takeover.CloseFiles(files[1:])
-		message.ArrivalMark, err = r.server.OpenArrivalMark(files[0], message.ArrivalMarkIndex)
-	}
-	return err
-}
-
 func (r *Router) importConnection(p *predecessor, accepted *clientlistener.Conn, message *takeover.Connection) {
 	identity, err := r.resumeLogin(accepted.Context, message.Login)
 	if err != nil || p.inputContext.Err() != nil || time.Now().After(p.deadline) {
 		_ = accepted.Close()
-		r.server.ReleaseArrivalMark(message.ArrivalMark)
 		return
 	}
 	r.server.ImportConnection(accepted, message.ConnectionState, identity)

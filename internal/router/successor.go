@@ -164,14 +164,7 @@ func (r *Router) exportConnections(channel *takeover.Channel, relay *takeover.Re
 		if p := r.getIdentityPool(c.Identity); p != nil {
 			message.Login = p.exportLogin()
 		}
-		send := func(descriptor int) error {
-			tableDescriptor, index := c.ArrivalMark.GetLocation()
-			if tableDescriptor < 0 {
-				return channel.Send(message, descriptor)
-			}
-			message.ArrivalMarkIndex = index
-			return channel.Send(message, descriptor, tableDescriptor)
-		}
+		send := func(descriptor int) error { return channel.Send(message, descriptor) }
 		if c.PlainText != nil {
 			return relay.AddStream(c.PlainText, cmp.Or(time.Duration(r.maxUnstampedWait.Load()), minClientDelay), send)
 		}

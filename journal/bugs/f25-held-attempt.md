@@ -63,10 +63,16 @@ A member that has restarted bounds what it has forgotten by its third heartbeat 
 
 **Tests.** `TestHeldAttemptHasNoEffectAfterAStopOfItsClocksAcrossAFailover` in the simulator. 2,000 seeds from 36,200,000 on passed.
 
-## Still open
+## What those fixes left open
 
-A gateway that has heard no leader yet has no reading from before a stop of its clocks. So an attempt can pass a refusal if the clocks stop between a node's start, or a user's first login at a router, and the leader's first reply; `TestKnownBugF25…` in the simulator shows it.
+A gateway that has heard no leader yet has no reading from before a stop of its clocks. So an attempt can pass a refusal if the clocks stop between a node's start, or a user's first login at a router, and the leader's first reply; a simulator test showed it.
 That gateway sees the same as one that gets a retry after the refusal. Only failing both would exclude it, and so every retry through a router that is new to the user.
-A former leader's refusals do not apply to a wait in a [relay of release 0.3.0](f200-pipeline-in-a-relay.md). Its bound is the takeover, which would fail first attempts after the restarts of every upgrade. `TestKnownBugF25…` in `tests/cli` shows it.
+A former leader's refusals do not apply to a wait in a [relay of release 0.3.0](f200-pipeline-in-a-relay.md). Its bound is the takeover, which would fail first attempts after the restarts of every upgrade. A test with real routers showed it.
 The fix of [F219](f219-throttled-router.md) closed two other cases: an HTTP pipeline, and a router's first login across a failover.
 An attempt that reaches the machine after the refusal is [F93](f93-late-attempt.md).
+
+## Last fix: final errors
+
+From cluster version 5 on, [the leader cancels the ID](../final-errors.md) before it answers `REFUSED` or `ABORTED`. That excludes every attempt, so the three fixes above are deleted, with their tests.
+
+**Tests.** `internal/verify/sim/cases_final_errors_test.go`, `tests/protocol/held_attempt_test.go` and `tests/cli/takeover_attempts_linux_test.go`.

@@ -6,9 +6,9 @@
 
 **Cause.** A retry under the same ID is a documented service, and [no implementation can tell the two apart](../delayed-attempts.md).
 
-**Fix.** None is known for the behaviour. [F25](f25-held-attempt.md) excludes the attempts that had reached a node or a router when the resend failed. Its arrival times cannot go further: a late attempt has the arrival of a retry. The table now says what holds: no attempt has taken effect so far, and `CANCEL` makes that final.
+**Fix.** Release 0.4.0 changed only the table, because the arrival times of [F25](f25-held-attempt.md) cannot go further: a late attempt has the arrival of a retry.
+Release 0.5.0 withdrew that service instead: both errors are [final for their ID](../final-errors.md).
 
-**Test.** `TestCancelExcludesAnAttemptWhereverItIsHeld` in the simulator.
+**Tests.** `TestDelayedAttemptHasNoEffectAfterItsResendFailed` in the simulator, and `TestLateAttemptHasNoEffectAfterItsResendFailed` in `tests/protocol`.
 
-**Still open.** The late attempt, and the reuse of an ID whose write is missing behind a fence: no running node knows that ID, so only refusing every client's ID on every table would exclude it. That was not built.
-The expected failures are `TestKnownBugF93…` in the simulator.
+**A limit of the fault model.** The ID of a write that is missing behind a fence can be reused: no running node knows that ID, so only refusing every client's ID on every table would exclude it.

@@ -156,12 +156,9 @@ func TestIdleClientWritesAfterItsPositionIsForgotten(t *testing.T) {
 func TestDocumentedHoldReturnsItsCapacityExactlyOnce(t *testing.T) {
 	page, err := os.ReadFile("../../docs/guide/application.md")
 	require.NoError(t, err)
-	commands := map[string]string{}
-	for _, match := range regexp.MustCompile(`(?m)^TXN ID (hold|confirm|release)-b2 .*$`).FindAllStringSubmatch(
-		string(page), -1) {
-		commands[match[1]] = match[0]
-	}
-	require.Len(t, commands, 3)
+	lines := regexp.MustCompile(`(?m)^TXN ID .*$`).FindAllString(string(page), -1)
+	require.Len(t, lines, 3)
+	commands := map[string]string{"hold": lines[0], "confirm": lines[1], "release": lines[2]}
 
 	c := startCluster(t)
 	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", c.addresses[1])

@@ -17,6 +17,8 @@ import (
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
+const cancelledReply = `^ABORTED .* \[reason=cancelled\]$`
+
 func TestAttemptThatWaitsUnreadInAPipelineDoesNotOutliveItsID(t *testing.T) {
 	t.Parallel()
 	options := shortRetention
@@ -49,7 +51,6 @@ func TestAttemptThatWaitsUnreadInAPipelineDoesNotOutliveItsID(t *testing.T) {
 
 func TestAttemptInAPausedRouterHasNoEffectAfterItsResendWasRefused(t *testing.T) {
 	t.Parallel()
-	// The router's clocks miss a freeze, so only the closed connection tells.
 	for fault, closesConnection := range map[string]bool{"pause": false, "freeze": true} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -75,11 +76,11 @@ func TestAttemptInAPausedRouterHasNoEffectAfterItsResendWasRefused(t *testing.T)
 			}, waitTimeout, 10*time.Millisecond)
 			injectFault(t, cluster, "resume "+router.Name)
 			if !closesConnection {
-				require.Regexp(t, "^UNKNOWN id=booking ", first.readReply().GetText())
+				require.Regexp(t, cancelledReply, first.readReply().GetText())
 			}
 			dialAddress(t, router.ClientAddress).requireSuccess("PUT bookings later v SCOPE all")
 			time.Sleep(500 * time.Millisecond)
-			require.NotEqual(t, "committed", second.requireSuccess("OUTCOME booking").GetField("state").GetText())
+			require.Equal(t, "cancelled", second.requireSuccess("OUTCOME booking").GetField("state").GetText())
 		})
 	}
 }
@@ -104,7 +105,7 @@ func TestAttemptBehindAFirstLoginHasNoEffectAfterItsResendWasRefused(t *testing.
 	require.Regexp(t, "^REFUSED .*minimum rule", second.runLine("PUT bookings seat alice SCOPE async ID booking").GetText())
 	injectFault(t, cluster, "resume "+router.Name)
 	require.Equal(t, "OK", first.readReply().GetText())
-	require.Regexp(t, "^UNKNOWN id=booking .*while this one waited", first.readReply().GetText())
+	require.Regexp(t, cancelledReply, first.readReply().GetText())
 	require.Equal(t, resp.TypeNull, second.requireSuccess("GET bookings seat").Type)
 }
 
@@ -115,7 +116,6 @@ func TestAttemptOfAnOpenConnectionInABriefPauseHasNoEffectAfterItsResendWasRefus
 	router := cluster.GetManifest().Routers[0]
 	first, second := dialAddress(t, router.ClientAddress), dialAddress(t, leader.ClientAddress)
 	second.requireSuccess(`ADMIN table.alter '{"name": "bookings", "minimum_rule": "MAJORITY CLUSTER"}'`)
-	// The kernel does not know the arrival of a command that later input has followed.
 	for _, id := range []string{"single", "backlog", "pipelined"} {
 		first.requireSuccess("PUT bookings other v SCOPE majority")
 		injectFault(t, cluster, "pause "+router.Name)
@@ -131,7 +131,7 @@ func TestAttemptOfAnOpenConnectionInABriefPauseHasNoEffectAfterItsResendWasRefus
 			held.sendLine("PING")
 		}
 		injectFault(t, cluster, "resume "+router.Name)
-		require.Regexp(t, "^UNKNOWN id="+id+" .*while this one waited", held.readReply().GetText())
+		require.Regexp(t, cancelledReply, held.readReply().GetText())
 		require.Equal(t, resp.TypeNull, second.requireSuccess("GET bookings seat").Type)
 	}
 }
@@ -150,11 +150,10 @@ func TestAttemptInAnHTTPPipelineHasNoEffectAfterARefusal(t *testing.T) {
 				`{"table": "bookings", "key": "seat", "value": "alice", "scope": "majority", "id": "booking"}`))
 	time.Sleep(50 * time.Millisecond) // The client's timeout.
 	require.Regexp(t, "^REFUSED .*minimum rule", second.runLine("PUT bookings seat alice SCOPE async ID booking").GetText())
-	time.Sleep(2 * time.Second)
 	first.sendLine(formatHTTPRequest("/v1/get", `{"table": "sailings", "key": "s"}`))
 	second.requireSuccess("PUT sailings s 2")
 	responses := bufio.NewReader(first)
-	for _, expected := range []string{`"sailings"`, "while this one waited"} {
+	for _, expected := range []string{`"sailings"`, `"cancelled"`} {
 		response, err := http.ReadResponse(responses, nil)
 		require.NoError(t, err)
 		body, err := io.ReadAll(response.Body)
@@ -166,16 +165,6 @@ func TestAttemptInAnHTTPPipelineHasNoEffectAfterARefusal(t *testing.T) {
 
 func TestAttemptBehindAFirstLoginHasNoEffectAfterAFormerLeadersRefusal(t *testing.T) {
 	t.Parallel()
-	require.False(t, commitsBehindAFirstLogin(t, false))
-}
-
-func TestAttemptBehindAFirstLoginIsNotDatedByInputThatFollowsASwitchover(t *testing.T) {
-	t.Parallel()
-	require.False(t, commitsBehindAFirstLogin(t, true))
-}
-
-// commitsBehindAFirstLogin holds a booking in a paused router across a refusal of its resend and a switchover.
-func commitsBehindAFirstLogin(t *testing.T, sendsAfterSwitchover bool) bool {
 	options := devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}}
 	cluster := clustertest.StartCluster(t, options)
 	leader, replica := findLeaderAndReplica(t, cluster)
@@ -194,14 +183,29 @@ func commitsBehindAFirstLogin(t *testing.T, sendsAfterSwitchover bool) bool {
 		return root.readReply().Type != resp.TypeError
 	}, waitTimeout, 10*time.Millisecond)
 	second.requireSuccess("PUT bookings other v SCOPE majority")
-	if sendsAfterSwitchover {
-		time.Sleep(2 * time.Second)
-		first.sendLine("PING")
-	}
 	injectFault(t, cluster, "resume "+router.Name)
 	require.Equal(t, "OK", first.readReply().GetText())
-	if reply := first.readReply(); reply.Type == resp.TypeError {
-		require.Regexp(t, "^UNKNOWN id=booking .*while this one waited", reply.GetText())
+	require.Regexp(t, cancelledReply, first.readReply().GetText())
+	require.Equal(t, resp.TypeNull, second.requireSuccess("GET bookings seat").Type)
+}
+
+// The client itself plays the proxy, which delivers the first attempt after the reply to the resend.
+func TestLateAttemptHasNoEffectAfterItsResendFailed(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}})
+	leader, replica := findLeaderAndReplica(t, cluster)
+	direct, routed := dialAddress(t, leader.ClientAddress), dialAddress(t, cluster.GetManifest().Routers[0].ClientAddress)
+	direct.requireSuccess(`ADMIN table.alter '{"name": "bookings", "minimum_rule": "MAJORITY CLUSTER"}'`)
+	injectFault(t, cluster, "pause "+replica.Name)
+	for id, test := range map[string]struct{ scope, expectedReply string }{
+		"below-minimum": {"async", "^REFUSED .*minimum rule"},
+		"unmet":         {"'ALL CLUSTER ABORT ON (timeout=100ms)'", "^(ABORTED|REFUSED) .*ALL CLUSTER"},
+	} {
+		booking := "PUT bookings seat alice ID " + id + " SCOPE "
+		require.Regexp(t, test.expectedReply, routed.runLine(booking+test.scope).GetText())
+		require.Regexp(t, cancelledReply, direct.runLine(booking+"majority").GetText())
+		require.Equal(t, "cancelled", routed.requireSuccess("OUTCOME "+id).GetField("state").GetText())
 	}
-	return second.requireSuccess("GET bookings seat").Type != resp.TypeNull
+	require.Equal(t, resp.TypeNull, direct.requireSuccess("GET bookings seat").Type)
+	direct.requireSuccess("PUT bookings seat alice ID retry SCOPE majority")
 }

@@ -26,7 +26,7 @@ func newRequestBatch() RequestBatch {
 		}},
 		{Kind: api.KindGet, Table: table, Key: key, Consistency: api.Stale, MaxStaleness: time.Second},
 		{
-			HasArrivalTime: true, ArrivalTime: -1, FormerArrival: api.LeaderTime{Epoch: 4, Time: math.MinInt64},
+			CancelsID: true,
 			Operations: []api.Operation{
 				{Kind: api.OpDelete, Table: table, Key: key}, {Kind: api.OpCheck, Condition: api.IfAbsent, Table: table, Key: key},
 			},

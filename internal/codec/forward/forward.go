@@ -11,8 +11,7 @@
 // refuses their requests after HoldTimeout. A node that does not lead Epoch answers with Reset.
 //
 // A read whose reply exceeds its byte limit is deferred: it gets api.Response.RequiredByteLimit, and the
-// leader discards the later requests of its session that were sent before the gateway knew. A write is deferred
-// in the same way, with api.Response.NeedsRenewal.
+// leader discards the later requests of its session that were sent before the gateway knew.
 package forward
 
 import (
@@ -30,10 +29,6 @@ const HoldTimeout = 2 * time.Second
 // Forgetting one is safe: a stream carries requests only after its first batch was answered, so its delayed batches are
 // then reset.
 const RouterStreamTimeout = 10 * time.Second
-
-// ErrHeldAttempt refuses a write that could make the reply to a later attempt false.
-var ErrHeldAttempt = api.Errorf(api.CodeRefused,
-	"another attempt under this ID may have been refused or aborted while this one waited").WithReason(api.ErrorBehind)
 
 // StreamID identifies a stream.
 type StreamID struct {
@@ -61,18 +56,12 @@ type RequestBatch struct {
 	StateVersion uint64
 	// DeferralCount is how many deferrals of requests with a Session the gateway has received on this stream.
 	DeferralCount uint64
-	Known         Known
 	// HasServedInteractive says that the gateway has answered a client without a pipeline since its last batch.
 	HasServedInteractive bool
-	// NeedsTime asks for Contact.Time in the stream's replies. It needs api.ClusterVersion4.
-	NeedsTime bool
-	Requests  []api.Request
+	Requests             []api.Request
 	// operations backs the Operations of a decoded batch's Requests.
 	operations []api.Operation
 }
-
-// Known repeats the Contact of the stream's last reply, and so names events that precede a request batch.
-type Known struct{ LastIndex, UnloggedCount uint64 }
 
 // ReplyBatch travels on host.ChannelReply. Its responses are in no particular order.
 type ReplyBatch struct {
@@ -98,7 +87,7 @@ type ReplyBatch struct {
 }
 
 // Contact describes the leader's log at the time of a reply. While the leader is not serving, it has
-// only WriteOutage, Time and ElectedAt.
+// only WriteOutage.
 type Contact struct {
 	// Position is the end of the log.
 	Position api.Position
@@ -107,12 +96,6 @@ type Contact struct {
 	SafeIndex uint64
 	// StaleIndex was the end of the log about the maximum age of an attempt ago.
 	StaleIndex uint64
-	// UnloggedCount counts the attempts under clients' IDs that this leader has answered without logging a write.
-	UnloggedCount uint64
-	// Time is positive if the gateway has asked for it. It is the leader's clock, counted from its election.
-	Time time.Duration
-	// ElectedAt is sent with Time. Their sum is the Time of an api.LeaderTime.
-	ElectedAt time.Duration
 	// WriteOutage, unless empty, says why writes cannot commit.
 	WriteOutage string
 	// HasInteractiveClients says that a recent batch of any gateway had HasServedInteractive.

@@ -2,7 +2,6 @@ package forward
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/slicepool"
@@ -12,22 +11,24 @@ import (
 
 // A reply batch is encoded as follows.
 //
-//	batch    = version router run number sequence sequenced settled credits position stale_index unlogged_count
+//	batch    = version router run number sequence sequenced settled credits position stale_index reserved
 //	            safe_index write_outage flags [unconfirmed_tag] [time] [names] reset response_count response... runs
 //	names    = name...                                                                        one for each slot
-//	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
+//	response = kind tag reserved failed ( error | receipt | read | receipt read )             by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
 //	read     = found in_doubt outcome value version next expires_at unix_millis required_byte_limit row_count row...
 //	row      = key value version expires_at
 //
-// A receipt without new_rule repeats the rule of the previous receipt in its batch.
+// A receipt without new_rule repeats the rule of the previous receipt in its batch. Both reserved fields are
+// written as 0. Release 0.4.0 sets the first, and would set the second only to defer a write; see reservedValue.
 const (
 	minResponseBytes = 3
 	minRowBytes      = 4
 )
 
-// Only flagParallelReads is followed by unconfirmed_tag, only flagTime by time, and only flagNodeNames by names.
+// Only flagParallelReads is followed by unconfirmed_tag, only flagTime by time, and only flagNodeNames by names. Only a
+// leader of release 0.4.0 sends its time, which the decoder skips.
 const flagInteractiveClients, flagParallelReads, flagTime, flagNodeNames byte = 1, 2, 4, 8
 
 // EstimateResponseSize returns an upper bound on the encoded size of response.
@@ -69,17 +70,14 @@ func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
 	buffer = wire.AppendUint(buffer, batch.Sequenced)
 	buffer = appendCredits(wire.AppendUint(buffer, batch.Settled), batch.Credits)
 	buffer = wire.AppendUint(wire.AppendPosition(buffer, batch.Contact.Position), batch.Contact.StaleIndex)
-	buffer = wire.AppendUint(wire.AppendUint(buffer, batch.Contact.UnloggedCount), batch.Contact.SafeIndex)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, 0), batch.Contact.SafeIndex)
 	buffer = appendFlags(wire.AppendBytes(buffer, batch.Contact.WriteOutage), batch)
 	buffer = wire.AppendUint(wire.AppendBool(buffer, batch.Reset), uint64(len(batch.Responses)))
 	previousRule := ""
 	for i := range batch.Responses {
 		response := &batch.Responses[i]
 		buffer = wire.AppendUint(append(buffer, byte(response.Kind)), response.Tag)
-		buffer = wire.AppendBool(buffer, response.NeedsRenewal)
-		if response.NeedsRenewal {
-			continue
-		}
+		buffer = wire.AppendBool(buffer, false)
 		buffer = wire.AppendBool(buffer, response.Error != nil)
 		if response.Error != nil {
 			buffer = appendError(buffer, response.Error)
@@ -99,13 +97,9 @@ func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
 func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 	contact := &batch.Contact
 	buffer = append(buffer, encodeFlag(contact.HasInteractiveClients, flagInteractiveClients)|
-		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(contact.Time != 0, flagTime)|
-		encodeFlag(batch.NodeNames != nil, flagNodeNames))
+		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(batch.NodeNames != nil, flagNodeNames))
 	if contact.HasParallelReads {
 		buffer = wire.AppendUint(buffer, batch.UnconfirmedTag)
-	}
-	if contact.Time != 0 {
-		buffer = wire.AppendInt(wire.AppendInt(buffer, int64(contact.Time)), int64(contact.ElectedAt))
 	}
 	if batch.NodeNames != nil {
 		for _, name := range batch.NodeNames {
@@ -123,7 +117,7 @@ func readFlags(reader *wire.Reader, batch *ReplyBatch) {
 		batch.UnconfirmedTag = reader.Uint()
 	}
 	if flags&flagTime != 0 {
-		batch.Contact.Time, batch.Contact.ElectedAt = time.Duration(reader.Int()), time.Duration(reader.Int())
+		_, _ = reader.Int(), reader.Int()
 	}
 	if flags&flagNodeNames != 0 {
 		batch.NodeNames = new(api.NodeNames)
@@ -158,7 +152,8 @@ func readReplyHeader(reader *wire.Reader) (batch ReplyBatch, responseCount int, 
 	batch = ReplyBatch{Stream: stream, Sequence: reader.Uint(), Sequenced: reader.Uint()}
 	batch.Settled = reader.Uint()
 	batch.Credits = readCredits(reader)
-	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), UnloggedCount: reader.Uint()}
+	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint()}
+	reader.Uint() // The reserved field.
 	batch.Contact.SafeIndex = reader.Uint()
 	batch.Contact.WriteOutage = string(reader.Bytes())
 	readFlags(reader, &batch)
@@ -179,9 +174,8 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 		response := &batch.Responses[i]
 		response.Kind = readEnum(reader, api.KindCount-1)
 		response.Tag = reader.Uint()
-		response.NeedsRenewal = reader.Bool()
-		if response.NeedsRenewal {
-			continue
+		if isReservedSet := reader.Bool(); isReservedSet {
+			reader.Fail()
 		}
 		hasFailed := reader.Bool()
 		if hasFailed {

@@ -15,7 +15,7 @@ import (
 // A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
 //
 //	batch     = version router run number epoch sequence state_version deferral_count flags
-//	            known_index known_unlogged_count operation_count request_count request...
+//	            reserved reserved operation_count request_count request...
 //	request   = kind tag session id[16] user scope credential [author] [identity] ( write | read )      by kind
 //	author    = name credential right table                                 if kind has authorFlag
 //	identity  = fingerprint:u64 since contact
@@ -31,10 +31,16 @@ const (
 	maxHeaderBytes    = 141
 	maxAuthorBytes    = 20 // Without the two names.
 	authorFlag        = 0x80
-	arrivalFlag       = 0x40
+	// arrivalFlag and cancelsIDFlag, for api.Request.CancelsID, belong to a write.
+	arrivalFlag, cancelsIDFlag = 0x40, 0x20
 )
 
-const flagServedInteractive, flagNeedsTime byte = 1, 2
+// Every batch has flagAcceptsNames, without which a leader of release 0.4.0 sends no ReplyBatch.NodeNames.
+const flagServedInteractive, flagAcceptsNames byte = 1, 2
+
+// reservedValue fills the two fields that told a leader of release 0.4.0 how much of its log and its refusals the gateway
+// knew. With the highest value, that leader defers no write.
+const reservedValue uint64 = math.MaxUint64
 
 // testFormatMarker precedes a batch in api.TestClusterVersion. Another build reads it as an unknown version.
 const testFormatMarker = 0xfe
@@ -88,9 +94,9 @@ func AppendRequests(buffer []byte, batch *RequestBatch) []byte {
 	}
 	buffer = appendHeader(buffer, batch.Stream)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
-	flags := encodeFlag(batch.HasServedInteractive, flagServedInteractive) | encodeFlag(batch.NeedsTime, flagNeedsTime)
+	flags := encodeFlag(batch.HasServedInteractive, flagServedInteractive) | flagAcceptsNames
 	buffer = append(wire.AppendUint(buffer, batch.DeferralCount), flags)
-	buffer = wire.AppendUint(wire.AppendUint(buffer, batch.Known.LastIndex), batch.Known.UnloggedCount)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, reservedValue), reservedValue)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
 	for i := range batch.Requests {
 		buffer = appendRequest(buffer, &batch.Requests[i])
@@ -163,9 +169,9 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 		DeferralCount: reader.Uint(),
 	}
 	batch.ClusterVersion = clusterVersion
-	flags := readEnum(reader, flagServedInteractive|flagNeedsTime)
-	batch.HasServedInteractive, batch.NeedsTime = flags&flagServedInteractive != 0, flags&flagNeedsTime != 0
-	batch.Known = Known{LastIndex: reader.Uint(), UnloggedCount: reader.Uint()}
+	flags := readEnum(reader, flagServedInteractive|flagAcceptsNames)
+	batch.HasServedInteractive = flags&flagServedInteractive != 0
+	_, _ = reader.Uint(), reader.Uint() // The reserved fields.
 	operationCount = reader.Count(minOperationBytes)
 	requestCount = reader.Count(minRequestBytes)
 	if requestCount > maxRequestCount || operationCount > maxOperationCount {
@@ -196,7 +202,7 @@ func readHeader(reader *wire.Reader) (StreamID, error) {
 
 func appendRequest(buffer []byte, request *api.Request) []byte {
 	kind := byte(request.Kind) | encodeFlag(request.Author != nil, authorFlag) |
-		encodeFlag(request.HasArrivalTime && request.Kind == api.KindWrite, arrivalFlag)
+		encodeFlag(request.CancelsID && request.Kind == api.KindWrite, cancelsIDFlag)
 	buffer = wire.AppendUint(wire.AppendUint(append(buffer, kind), request.Tag), request.Session)
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, request.ID[:]...), request.User), request.Scope)
 	buffer = wire.AppendUint(buffer, request.Credential)
@@ -210,9 +216,6 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	}
 	if request.Kind == api.KindWrite {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, request.FirstEpoch), uint64(request.Origin))
-		if request.HasArrivalTime {
-			buffer = appendArrival(buffer, request)
-		}
 		buffer = wire.AppendUint(buffer, uint64(len(request.Operations)))
 		for i := range request.Operations {
 			buffer = AppendOperation(buffer, &request.Operations[i])
@@ -226,18 +229,11 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	return appendSnapshot(buffer, request)
 }
 
-func appendArrival(buffer []byte, request *api.Request) []byte {
-	buffer = wire.AppendUint(wire.AppendInt(buffer, int64(request.ArrivalTime)), request.FormerArrival.Epoch)
-	if request.FormerArrival.Epoch == 0 {
-		return buffer
-	}
-	return wire.AppendInt(buffer, int64(request.FormerArrival.Time))
-}
-
-func readArrival(reader *wire.Reader, request *api.Request) {
-	request.ArrivalTime = time.Duration(reader.Int())
-	if request.FormerArrival = (api.LeaderTime{Epoch: reader.Uint()}); request.FormerArrival.Epoch != 0 {
-		request.FormerArrival.Time = time.Duration(reader.Int())
+// skipArrival reads the arrival times that a router of release 0.4.0 sends through any node to a leader of that release.
+// The leader accepts a write without them.
+func skipArrival(reader *wire.Reader) {
+	if _, formerEpoch := reader.Int(), reader.Uint(); formerEpoch != 0 {
+		reader.Int()
 	}
 }
 
@@ -246,8 +242,8 @@ func readArrival(reader *wire.Reader, request *api.Request) {
 func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operation) []api.Operation {
 	kind := reader.Byte()
 	request.Kind = api.RequestKind(kind &^ authorFlag)
-	if request.HasArrivalTime = request.Kind == api.KindWrite|arrivalFlag; request.HasArrivalTime {
-		request.Kind = api.KindWrite
+	if request.Kind&^(arrivalFlag|cancelsIDFlag) == api.KindWrite {
+		request.Kind, request.CancelsID = api.KindWrite, kind&cancelsIDFlag != 0
 	}
 	request.Tag = reader.Uint()
 	request.Session = reader.Uint()
@@ -282,8 +278,8 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 	}
 	request.FirstEpoch = reader.Uint()
 	request.Origin = uint32(reader.Uint())
-	if request.HasArrivalTime {
-		readArrival(reader, request)
+	if kind&arrivalFlag != 0 {
+		skipArrival(reader)
 	}
 	count := reader.Uint()
 	if count > uint64(len(unused)) {

@@ -21,8 +21,6 @@ type abortRecord struct {
 	// directCount is expiredCount plus the number of direct dependents, which include those writes' resends.
 	directCount int
 	cause       abortCause
-	// repeated holds the results of markRepeated.
-	repeated map[*Transaction]bool
 }
 
 // abortCause ends the sentence "the write did not commit under RULE".
@@ -75,15 +73,11 @@ func (t *Tracker) abortExpired(cause abortCause) {
 		return
 	}
 	record := &abortRecord{deadline: t.now + recordTimeout, expiredCount: len(t.expired), cause: cause}
-	record.repeated = map[*Transaction]bool{}
 	record.add(t.expired)
 	t.expired = nil
 	var indexes []uint64
 	for i := 0; i < len(record.aborted); i++ {
 		transaction := record.aborted[i]
-		if i >= record.expiredCount {
-			record.markRepeated(transaction)
-		}
 		record.add(transaction.dependents)
 		transaction.dependents = nil
 		t.bypassAborted(transaction)
@@ -93,9 +87,6 @@ func (t *Tracker) abortExpired(cause abortCause) {
 		}
 		if transaction.isWrite {
 			indexes = append(indexes, transaction.Index)
-		}
-		if caller := &transaction.Caller; caller.Attempt != (Attempt{}) && !record.repeated[transaction] {
-			t.ObserveAbort(caller.User, &caller.Attempt, t.now)
 		}
 		if resumeIndex := transaction.GetResumeIndex(); resumeIndex != 0 {
 			indexes = append(indexes, resumeIndex)
@@ -126,10 +117,14 @@ func (t *Tracker) resolveAborts() {
 		}
 		for i, transaction := range record.aborted {
 			if !transaction.isAnswered {
-				t.startResponse(transaction).Error = record.describeAbort(i, isTraced)
+				err := record.describeAbort(i, isTraced)
+				if err.Code == api.CodeAborted && transaction.Caller.NeedsFinalError {
+					err = api.NewProvisionalAbortError(err)
+				}
+				t.startResponse(transaction).Error = err
 			}
 		}
-		record.aborted, record.repeated = nil, nil
+		record.aborted = nil
 		if isTraced {
 			t.setMet(&record.Transaction)
 		} else {
@@ -152,17 +147,6 @@ func (t *Tracker) refuseBlockedReads(record *abortRecord) {
 var errUnresolvedRead = api.Errorf(api.CodeRefused,
 	"a write to this key is unresolved, because a majority of the data nodes is not confirming")
 
-// markRepeated takes an aborted dependent. If resends wait for it, the gateway of any of those attempts may repeat it,
-// and so may commit the request after the reply to another.
-func (r *abortRecord) markRepeated(write *Transaction) {
-	for _, waiter := range write.dependents {
-		caller := &waiter.Caller
-		if write.isWrite && caller.IsOpenRequest && !waiter.isWrite && waiter.response == nil && !waiter.isAnswered {
-			r.repeated[write], r.repeated[waiter] = true, true
-		}
-	}
-}
-
 // describeAbort returns the reply to r.aborted[offset].
 func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	transaction, isDependent := r.aborted[offset], offset >= r.expiredCount
@@ -176,11 +160,6 @@ func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	case !isTraced:
 		return api.Errorf(api.CodeUnknown,
 			"the write did not commit %s, and its abort record has not reached a majority of the data nodes", cause)
-	case r.repeated[transaction]:
-		return &api.Error{
-			Code: api.CodeUnknown, Message: "the request read a write that was then aborted, and another attempt may repeat it",
-			Dependent: true,
-		}
 	case isRead || (cause == causeDependency && transaction.Caller.Kind == api.KindWrite):
 		return &api.Error{Code: api.CodeAborted, Message: "the request read a write that was then aborted", Dependent: true}
 	default:

@@ -136,6 +136,13 @@ func (g *Grants) UpdateSafeIndex(durable *api.NodeIndexes) {
 	}
 }
 
+// HasSecondLogGrant reports whether the safe index can advance without a majority of the present data nodes.
+func (t *Tracker) HasSecondLogGrant() bool {
+	return slices.ContainsFunc(t.grants.usable, func(open grant) bool {
+		return open.isLogGrant() && open.fingerprint != t.grants.base.fingerprint
+	})
+}
+
 // findEligible returns the eligible nodes of the usable grant for a rule, if it lists all of tables.
 func (g *Grants) findEligible(fingerprint uint64, tables []api.TableID) api.NodeSet {
 	if open := g.usable.find(fingerprint, false); open != nil && ContainsAllTables(open.Tables, tables) {

@@ -30,8 +30,6 @@ type Tracker struct {
 	Leader api.NodeID
 	// LogDecision makes a frame decide the writes at indexes, and returns an index in that frame.
 	LogDecision func(indexes []uint64) uint64
-	// ObserveAbort learns of each request with a Caller.Attempt that gets ABORTED.
-	ObserveAbort func(user string, attempt *Attempt, failedAt host.Time)
 	// Telemetry may be nil.
 	Telemetry *telemetry.Recorder
 

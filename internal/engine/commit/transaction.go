@@ -21,11 +21,10 @@ type Caller struct {
 	Client Client
 	Tag    uint64
 	Kind   api.RequestKind
-	// IsOpenRequest gives the response an OpenRequestHash.
-	IsOpenRequest bool
+	// NeedsFinalError says that an abort is provisional, because ABORTED must wait for the cancellation of the ID.
+	NeedsFinalError bool
 	// User is charged for what the request holds.
-	User    string
-	Attempt Attempt
+	User string
 }
 
 // Respond returns the request's response, for the caller to fill at once.
@@ -33,9 +32,6 @@ func (c Caller) Respond() *api.Response {
 	response := c.Client.AddResponse()
 	response.Tag = c.Tag
 	response.Kind = c.Kind
-	if c.IsOpenRequest {
-		response.OpenRequestHash = c.Attempt.RequestHash
-	}
 	return response
 }
 

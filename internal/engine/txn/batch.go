@@ -25,9 +25,8 @@ const maxPreparedValueBytes = 16 << 10
 
 // Batch is a group of requests on its way through the sequencer.
 type Batch struct {
-	// DeferralCount counts the deferrals that the gateway has received. Known repeats the Contact of its last reply.
+	// DeferralCount counts the deferrals that the gateway has received.
 	DeferralCount uint64
-	Known         forward.Known
 
 	requests []prefetchedRequest
 	// keys backs the keys of requests.

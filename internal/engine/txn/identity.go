@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/storage"
@@ -21,7 +20,8 @@ var (
 		"the request ID was reused: it belongs to a write with other operations; choose a new ID").WithReason(
 		api.ErrorReusedID)
 	errCancelled = api.Errorf(api.CodeAborted,
-		"the request ID was cancelled with CANCEL, so no write with it takes effect").WithReason(api.ErrorCancelled)
+		"CANCEL or an earlier REFUSED or ABORTED has cancelled the request ID, so no write with it takes effect; "+
+			"retry with a new ID").WithReason(api.ErrorCancelled)
 	errCancelInDoubt = api.Errorf(api.CodeUnknown,
 		"a table is fenced, and the request may be among the writes that are missing")
 )
@@ -68,6 +68,11 @@ func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope
 	case record.IsCommitted() || isWriteLive:
 		s.host.CountEvent("request_id_reused")
 		s.answerAtOnce(&api.Response{Error: errReusedID})
+	case s.hasAmbiguousCancellation(r):
+		if r.Origin == 0 {
+			return false, nil // A resubmission is the lost write itself.
+		}
+		err = cmp.Or(r.checks.fenceError, errIDOfAnotherRequest)
 	case record.Cancelled:
 		s.answerAppliedOutcome(r, &api.Response{Error: errCancelled})
 	case s.observe(cancellation):
@@ -90,22 +95,10 @@ func (s *Sequencer) answerUnresolvable(r *prefetchedRequest, cause *api.Error) *
 	if err == nil && r.checks.mayBeOrphan {
 		err = r.checks.fenceError
 	}
-	s.answerAtOnce(&api.Response{Error: cmp.Or(err, s.markRefusal(r, cause))})
-	return nil
-}
-
-// markRefusal follows a lookup that has found no outcome of r, and checkAge. It extends a refusal under a client's ID
-// to the earlier attempts, unless one of them may be in a log without this leader's knowing its outcome.
-func (s *Sequencer) markRefusal(r *prefetchedRequest, err *api.Error) *api.Error {
-	// Marking ErrHeldAttempt would make it a failed attempt itself, which could then exclude the retry.
-	if err.Code != api.CodeRefused || r.Origin == 0 || err == forward.ErrHeldAttempt {
+	if err != nil {
 		return err
 	}
-	if r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil || isUnresolved(s.findAttempt(r)) {
-		return err
-	}
-	s.host.CountEvent("all_attempts_refused")
-	return err.MarkAllAttempts()
+	return s.refuseWrite(r, cause)
 }
 
 // resolveResendScope returns the scope that r names, if it still exists. Otherwise nothing records the floor of the
@@ -147,10 +140,11 @@ func (s *Sequencer) isKnownAborted(record *storage.RequestRecord) bool {
 }
 
 // describeRefusal returns the reply to a write that is not admitted. If the last attempt was aborted, no attempt
-// so far has taken effect, and ABORTED says so where REFUSED would speak only for this one.
+// so far has taken effect, and ABORTED says so where REFUSED would speak only for this one. A final error needs no such
+// distinction.
 func (s *Sequencer) describeRefusal(r *prefetchedRequest, refusal *api.Error) *api.Error {
 	write := s.findAttempt(r)
-	if isUnresolved(write) || (write == nil && !s.isKnownAborted(&r.record)) {
+	if s.caller.NeedsFinalError || isUnresolved(write) || (write == nil && !s.isKnownAborted(&r.record)) {
 		return refusal
 	}
 	return api.Errorf(api.CodeAborted, "the write was aborted, and is not admitted again: %s", refusal.Message)
@@ -191,7 +185,7 @@ func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 		response = &api.Response{Outcome: api.OutcomePending, Version: write.Version}
 	case (r.record.Cancelled || r.record.Conflict != nil) && s.tracker.CheckOutcomeIsFinal(r.record.Index) != nil:
 		response = &api.Response{Outcome: api.OutcomePending}
-	case r.record.Cancelled || hasCommitted(cancellation):
+	case (r.record.Cancelled || hasCommitted(cancellation)) && !s.hasAmbiguousCancellation(r):
 		response = &api.Response{Outcome: api.OutcomeCancelled}
 	case len(s.state.Fences) > 0:
 		response = &api.Response{Outcome: api.OutcomeInDoubt}
@@ -231,11 +225,12 @@ func (s *Sequencer) sequenceCancel(r *prefetchedRequest) *api.Error {
 		s.answerAtOnce(committed)
 		return nil
 	}
-	if r.record.Cancelled {
+	switch earlier := s.outcomes.cancellations[r.key]; {
+	case s.hasAmbiguousCancellation(r):
+	case r.record.Cancelled:
 		s.answerAppliedOutcome(r, cancelled)
 		return nil
-	}
-	if earlier := s.outcomes.cancellations[r.key]; s.observe(earlier) {
+	case s.observe(earlier):
 		return s.answerAfterOutcome(earlier, cancelled)
 	}
 	if err := cmp.Or(s.checkIDOwner(r), s.checkAge(r), s.checkCancellation()); err != nil {

@@ -17,8 +17,6 @@ type Queue struct {
 	Deferrals Deferrals
 
 	client commit.Client
-	// number is commit.AttemptSource.Stream; 0 until that is needed.
-	number uint64
 	// lastWaiting holds the end of each session's list.
 	lastWaiting map[uint64]*prefetchedRequest
 	// ready holds the first requests of lists, once they are prefetched or abandoned.

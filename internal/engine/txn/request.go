@@ -16,7 +16,7 @@ import (
 //
 //	stateAwaitingHints        stateUnconfirmed
 //	      ↑ ↓                   ↑         ↓
-//	 stateReading ───────> stateReady ────┴──> stateSequenced, stateNeedsRenewal or stateDiscarded
+//	 stateReading ───────> stateReady ────┴──> stateSequenced or stateDiscarded
 //
 // Batch.Abandon moves a request from any state to stateDiscarded. The constants are in this order, so that one
 // comparison tells whether a read remains, or whether the state is final.
@@ -33,8 +33,6 @@ const (
 	stateUnconfirmed
 	// stateSequenced means that the request has its response, or that the commit tracker will send it.
 	stateSequenced
-	// stateNeedsRenewal means that a write was deferred, and that its gateway decides whether to send it again.
-	stateNeedsRenewal
 	// stateDiscarded means that the request has had no effect, and gets no response from the sequencer.
 	stateDiscarded
 )

@@ -58,7 +58,8 @@ type Appender interface {
 //     attempt, even if the table has since been dropped or fenced, or the leader is overloaded.
 //   - It checks the age of an ID that was not found (age.go), because the store may have forgotten its outcome.
 //   - It checks fences and admission (checks.go, admit.go), and waits for a round if a table grant could commit it
-//     (confirmation.go). Nothing has been logged or read yet, so the write can be refused, or start again later.
+//     (confirmation.go). Nothing has been logged or read yet, so the write can be refused, or start again later. A
+//     refusal under a client's ID cancels that ID (final_errors.go).
 //   - Package evaluate computes its rows, or its conflict. A conflict under a client's ID is logged (outcomes.go), so
 //     that no other attempt of the request can succeed later.
 //   - logWrite gives the entry to the log, the overlay and the tracker together, so the next request sees it.
@@ -92,9 +93,6 @@ type Sequencer struct {
 	ttlWriteCount int
 	// WeakIndex is the last write that a table grant could acknowledge.
 	WeakIndex uint64
-	// ElectedAt is the zero of api.Request.ArrivalTime.
-	ElectedAt       host.Time
-	EarlierRefusals *metadata.EarlierRefusals
 	// Administer handles the requests that concern the leader and not the data.
 	Administer func(caller commit.Caller, request *api.Request) *api.Error
 
@@ -121,7 +119,6 @@ type Sequencer struct {
 	applyMarks deque.Deque[applyMark]
 	spill      spill
 	snapshots  snapshotQueue
-	failed     failedAttempts
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
@@ -150,7 +147,6 @@ func NewSequencer(
 		snapshots:      newSnapshotQueue(store, appender),
 		safeIndexScope: newSafeIndexScope("lost ID"),
 	}
-	tracker.ObserveAbort = s.failed.addAttempt
 	s.Hints = HintSource{
 		host: h, appender: appender, readLocally: s.prefetchRequest,
 		filterSlotCount: maxOverlayBytes/overlayBytesPerSlot + 1,
@@ -198,10 +194,9 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 		return
 	case request.state == stateDiscarded:
 		deferrals.setLastNumber(request.Session, math.MaxUint64)
-	case request.state == stateNeedsRenewal || request.requiredByteLimit > 0:
+	case request.requiredByteLimit > 0:
 		response := s.caller.Respond()
 		response.RequiredByteLimit = request.requiredByteLimit
-		response.NeedsRenewal = request.state == stateNeedsRenewal
 		if request.Session != 0 {
 			deferrals.blockSession(request.Session)
 		}
@@ -223,7 +218,7 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	}
 	switch request.Kind {
 	case api.KindWrite:
-		return s.sequenceAttempt(request)
+		return s.sequenceWrite(request)
 	case api.KindGet, api.KindRange:
 		return s.sequenceRead(request)
 	case api.KindAwait:

@@ -77,7 +77,6 @@ func (f *fixture) prepare(request api.Request) *Batch {
 func (f *fixture) open(request api.Request, prepared *Batch) *Batch {
 	batch := f.sequencer.OpenBatch([]api.Request{request}, prepared)
 	batch.DeferralCount = f.deferralCount
-	batch.Known.LastIndex, batch.Known.UnloggedCount = f.sequencer.appender.GetLastIndex(), f.sequencer.GetUnloggedCount()
 	f.sequencer.Prefetch(batch)
 	if batch.hintWaitCount > 0 {
 		f.answerQuery(f.hints)

@@ -32,6 +32,7 @@ func (r *prefetchedRequest) planWrites() {
 
 func (s *Sequencer) sequenceWrite(r *prefetchedRequest) *api.Error {
 	s.writtenTables = r.checks.writtenTables
+	s.caller.NeedsFinalError = s.needsFinalError(r)
 	if r.checks.tableError != nil {
 		return s.answerUnresolvable(r, r.checks.tableError)
 	}
@@ -48,7 +49,7 @@ func (s *Sequencer) sequenceWrite(r *prefetchedRequest) *api.Error {
 		return nil
 	}
 	if err := s.sequenceNewWrite(r, writeScope); err != nil {
-		return s.markRefusal(r, err)
+		return s.refuseWrite(r, err)
 	}
 	return nil
 }
@@ -58,19 +59,15 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	if err := cmp.Or(r.checks.fenceError, s.merged.checkAbsent(r.key), r.checks.dictionaryError); err != nil {
 		return err
 	}
+	if r.CancelsID {
+		return errCancelsID
+	}
 	if s.DiscardsRevocable && writeScope.IsRevocable {
 		r.state = stateDiscarded
 		return nil
 	}
 	if err := s.checkAdmission(writeScope); err != nil {
 		return s.describeRefusal(r, err)
-	}
-	if err := s.checkHeldAttempt(r); err != nil {
-		return err
-	}
-	if s.mayPrecedeOtherAttempt(r) {
-		r.state = stateNeedsRenewal
-		return nil
 	}
 	if s.needsConfirmation(r, writeScope) {
 		r.state = stateUnconfirmed

@@ -104,10 +104,7 @@ func (l *link) sendReplies(payload []byte) {
 // encodeRedactedReply omits what a reply to an empty batch says about the log and the load, as a leader that is not
 // serving does.
 func encodeRedactedReply(reply forward.ReplyBatch) []byte {
-	contact := reply.Contact
-	reply.Contact = forward.Contact{
-		Time: contact.Time, ElectedAt: contact.ElectedAt, HasParallelReads: contact.HasParallelReads,
-	}
+	reply.Contact = forward.Contact{HasParallelReads: reply.Contact.HasParallelReads}
 	reply.Credits = nil
 	reply.NodeNames = nil
 	return forward.EncodeReplies(&reply)

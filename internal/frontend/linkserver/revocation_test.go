@@ -19,7 +19,7 @@ import (
 )
 
 var leaderContact = forward.Contact{
-	Position: api.Position{Epoch: 3, Index: 90}, SafeIndex: 80, StaleIndex: 70, UnloggedCount: 60,
+	Position: api.Position{Epoch: 3, Index: 90}, SafeIndex: 80, StaleIndex: 70,
 }
 
 // revokedLink is a link whose user was dropped while two writes of its stream were unanswered.

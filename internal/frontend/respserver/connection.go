@@ -15,7 +15,6 @@ import (
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
-	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -67,18 +66,9 @@ type connection struct {
 
 	// These fields belong to the reader.
 	connectionMode
-	parser   resp.Parser
-	inputAge inputAge
-	// arrivedAfter precedes the commands that have been read and have not started.
-	arrivedAfter host.Time
-	// A relay supplies arrivalMark. With one of release 0.3.0, undatedSince is set instead, to the time of the takeover.
-	arrivalMark  ArrivalMark
-	undatedSince host.Time
-	// isBufferFull says that TLS may hold more than the last read has returned. isRelayed marks a predecessor's socket.
-	isBufferFull, isRelayed bool
-	// hasTrailingInput says that bytes without plain text, such as an alert, have followed the last plain text.
-	hasTrailingInput bool
-	admission        service.Admission
+	parser    resp.Parser
+	inputAge  inputAge
+	admission service.Admission
 	// worker is the poller's goroutine while that acts as the reader, and otherwise nil.
 	worker *pollWorker
 	// readsBeforePolling is the number of small reads after which the connection enters the poller.
@@ -109,24 +99,15 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 	c.pipeline.shrunk.L = &c.pipeline.mutex
 	c.stream = &c.socket
 	c.session.Output = c
-	c.session.Peer = &c.socket
 	c.outputHold = fairshare.Hold{Pool: &server.service.Output.Pool, Revoke: accepted.Abort}
 	if tlsConfig != nil {
 		c.stream = tls.Server(&c.socket, tlsConfig)
 	}
-	if err := c.socket.initialize(accepted.Socket, c); err != nil {
-		return c, err
-	}
-	c.isRelayed = accepted.LocalAddr().Network() == "unix"
-	c.socket.tracker.Initialize(&server.arrivalMonitor, c.socket.descriptor)
-	return c, nil
+	return c, c.socket.initialize(accepted.Socket, c)
 }
 
 func (c *connection) start(handshakeContext context.Context) {
 	c.accepted.OnDiscard(c.abort)
-	if c.arrivalMark.table == nil {
-		c.socket.tracker.StartWatch(c.socket.descriptor)
-	}
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		c.setReadTimeout(true)
 		if err := secure.HandshakeContext(handshakeContext); err != nil {
@@ -178,10 +159,8 @@ func (c *connection) getHookContext() context.Context {
 	return c.hookContext
 }
 
-// closeSocket runs once for a connection with an arrivalMark, after its last read.
 func (c *connection) closeSocket() {
 	_, _ = c.socket.Close(), c.accepted.Close()
-	c.server.ReleaseArrivalMark(c.arrivalMark)
 }
 
 // finish closes a connection whose reader stopped with err.

@@ -19,7 +19,7 @@ func (c *connection) waitForReplies(maxWeight int) {
 		switch {
 		case hasSocketError(c.socket.descriptor):
 			c.abort()
-		case !c.socket.HasClosed():
+		case !c.socket.hasClientClosed():
 		case closedAt.IsZero():
 			closedAt = time.Now()
 			c.endRelayedBlocks()
@@ -31,6 +31,9 @@ func (c *connection) waitForReplies(maxWeight int) {
 		}
 	}
 }
+
+// hasClientClosed reports whether the client has closed its connection, or at least its sending half.
+func (s *socket) hasClientClosed() bool { return s.hasInputEnded || hasPeerClosed(s.descriptor) }
 
 func hasSocketError(descriptor int) bool {
 	polled := []unix.PollFd{{Fd: int32(descriptor)}}

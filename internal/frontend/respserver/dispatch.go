@@ -39,8 +39,6 @@ type dispatcher struct {
 	isClosing bool
 	// isForwarded says that the current command has become a call.
 	isForwarded bool
-	// isLastInput says that the current command ends the input that has been read.
-	isLastInput bool
 }
 
 // dispatchInput starts every complete command in input and returns their total size.
@@ -94,7 +92,6 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	if len(d.arguments) == 0 {
 		return size, nil
 	}
-	d.isLastInput = size == len(input) && !c.isBufferFull && !c.hasTrailingInput
 	c.activity.commandCount.Add(1)
 	specification := findCommand(d.arguments[0])
 	if accessErr != nil && specification.isAdmin {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/base/sleep"
-	"github.com/tervola/quorate/internal/frontend/arrival"
 )
 
 // idlePollInterval gives a client the time to send the command that follows from a reply.
@@ -66,4 +65,4 @@ func (p *pipeline) getIdleMark() int {
 	return p.releaseCount
 }
 
-func (s *socket) hasUnreadBytes() bool { return arrival.CountUnreadBytes(s.getDescriptor()) > 0 }
+func (s *socket) hasUnreadBytes() bool { return countUnreadBytes(s.getDescriptor()) > 0 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 )
@@ -45,43 +44,9 @@ func (c *connection) noteBlock() {
 // have had another attempt meanwhile, and a SINCE makes its age irrelevant.
 func (d *dispatcher) stampArrival(call *gateway.Call) {
 	a := &d.connection.inputAge
-	call.ArrivedAt = d.readAt
-	if !service.HasClientID(call) {
-		return
-	}
-	d.stampSocketWait(call)
-	if a.arrivedAfter.IsZero() {
-		return
-	}
-	call.ArrivedAt = min(call.ArrivedAt, max(d.connection.service.ReadClock()-time.Since(a.arrivedAfter), 1))
-	if a.contact != (api.Position{}) && call.Request.Since == (api.Position{}) {
+	if service.HasClientID(call) && a.contact != (api.Position{}) && call.Request.Since == (api.Position{}) {
 		call.SetArrivalContact(a.contact)
 	}
-}
-
-// stampSocketWait covers the time that call may have spent in the socket, as during a pause of this process.
-func (d *dispatcher) stampSocketWait(call *gateway.Call) {
-	c := d.connection
-	call.ArrivedAt, call.UnreadSince = c.arrivedAfter, c.undatedSince
-	if d.isLastInput && !c.isRelayed {
-		call.ArrivedAt = c.socket.tracker.MeasureLastByteTime(c.socket.descriptor)
-	}
-}
-
-// closeIfUndated runs on the loop for a completed call. A relay of release 0.3.0 has no ArrivalMark, so all its input
-// counts from the takeover, and a write that was refused for its age would be refused at every retry on this connection.
-func (c *connection) closeIfUndated(call *gateway.Call) {
-	err := call.Response.Error
-	if err != nil && err.Reason == api.ErrorBehind && call.Request.HasArrivalTime && call.UnreadSince != 0 {
-		c.CloseAfterReplies()
-	}
-}
-
-// HasClosed implements gateway.Peer.
-func (s *socket) HasClosed() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.descriptor < 0 || s.hasInputEnded.Load() || arrival.HasPeerClosed(s.descriptor)
 }
 
 // advanceMark runs when every complete command that was read has started, and TLS holds no complete record. That is so
@@ -91,7 +56,7 @@ func (a *inputAge) advanceMark(s *socket) {
 		return
 	}
 	now := time.Now()
-	unreadBytes := arrival.CountUnreadBytes(s.descriptor)
+	unreadBytes := countUnreadBytes(s.descriptor)
 	if unreadBytes == 0 {
 		*a = inputAge{}
 		return

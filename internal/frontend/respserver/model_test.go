@@ -77,7 +77,6 @@ func newServerModel(t *testing.T) *serverModel {
 	}}
 	_, m.cluster.Backend = nodebackend.New(config, nodebackend.Config{MaxInputAge: time.Hour})
 	m.Server = New(service.New(config, m.cluster), Config{SharesCores: true})
-	m.arrivalMonitor.IsManual = true
 	rights := map[string]string{"*": "write"}
 	users := []metadata.User{{Name: "first", Rights: rights}, {Name: "second", Rights: rights}}
 	m.service.SetState(&metadata.State{Users: users})

@@ -41,8 +41,6 @@ type command struct {
 	chargedBytes int64
 	call         gateway.Call
 	operations   [2]api.Operation
-	// deliver is the method value of deliverReply, which is allocated once for each pooled command.
-	deliver func(*gateway.Call)
 }
 
 var commandPool sync.Pool
@@ -51,7 +49,7 @@ func newCommand(c *connection) *command {
 	cmd, _ := commandPool.Get().(*command)
 	if cmd == nil {
 		cmd = &command{}
-		cmd.call.Done, cmd.deliver = cmd.completeCall, cmd.deliverReply
+		cmd.call.Done = cmd.completeCall
 	}
 	cmd.connection = c
 	cmd.protocol = c.protocol
@@ -60,13 +58,13 @@ func newCommand(c *connection) *command {
 }
 
 func (cmd *command) recycle() {
-	storage, done, deliver := cmd.storage[:0], cmd.call.Done, cmd.deliver
+	storage, done := cmd.storage[:0], cmd.call.Done
 	if cap(storage) > maxPooledStorageBytes {
 		storage = nil
 	}
 	*cmd = command{}
 	cmd.storage = storage
-	cmd.call.Done, cmd.deliver = done, deliver
+	cmd.call.Done = done
 	commandPool.Put(cmd)
 }
 

@@ -75,7 +75,6 @@ func (c *connection) readCommands() (err error) {
 		}
 		previousBytes := len(buffer.data)
 		readErr := c.fillBuffer(&buffer)
-		c.arrivedAfter = c.socket.tracker.GetLowerBound() // extendIdleRead reads while complete commands are buffered.
 		if readErr == nil && buffer.isLarge() {
 			readErr = buffer.pacer.paceRead(c.accepted.Context, c, len(buffer.data)-previousBytes)
 		}
@@ -83,9 +82,8 @@ func (c *connection) readCommands() (err error) {
 			readErr = c.extendIdleRead(&buffer)
 		}
 		filled := len(buffer.data) == cap(buffer.data)
-		c.isBufferFull = filled
 		if errors.Is(readErr, io.EOF) {
-			c.socket.hasInputEnded.Store(true)
+			c.socket.hasInputEnded = true
 		}
 		consumed, err := c.dispatchInput(buffer.data)
 		if err = cmp.Or(err, readErr); err != nil {
@@ -120,9 +118,6 @@ func (c *connection) fillBuffer(buffer *readBuffer) error {
 	for len(buffer.data) < cap(buffer.data) {
 		count, err := c.stream.Read(buffer.data[len(buffer.data):cap(buffer.data)])
 		buffer.data = buffer.data[:len(buffer.data)+count]
-		if count > 0 {
-			c.hasTrailingInput = err != nil || c.socket.splitter.IsHolding
-		}
 		if errors.Is(err, syscall.EAGAIN) {
 			break
 		}

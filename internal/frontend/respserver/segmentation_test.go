@@ -41,7 +41,6 @@ func runSegments(t *testing.T, stream []byte, getSize func() int) (output string
 	m := newServerModel(t)
 	m.service.SetState(&metadata.State{})
 	c := m.connect("")
-	c.socket.tracker.Initialize(&m.arrivalMonitor, -1)
 	m.onSubmit = func() {
 		for _, call := range m.listStartedCalls() {
 			requests = append(requests, fmt.Sprint(call.Request, string(call.IDText)))

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/linkserver"
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata/auth"
@@ -40,14 +39,12 @@ type Config struct {
 
 // Server serves RESP connections. FlushReplies runs on the service's loop; every other method is safe on any goroutine.
 type Server struct {
-	config         Config
-	service        *service.Service
-	startTime      time.Time
-	registry       *registry
-	poller         *poller
-	arrivalTables  arrivalTables
-	arrivalMonitor arrival.Monitor
-	inputQueues    inputQueues
+	config      Config
+	service     *service.Service
+	startTime   time.Time
+	registry    *registry
+	poller      *poller
+	inputQueues inputQueues
 	// pooledBufferCount counts the read buffers of pooledBufferBytes that are in use.
 	pooledBufferCount atomic.Int64
 	pausedCount       atomic.Int64
@@ -64,7 +61,6 @@ func New(clientService *service.Service, config Config) *Server {
 		config: config, service: clientService, startTime: time.Now(),
 		registry: newRegistry(), inputQueues: newInputQueues(),
 	}
-	s.arrivalMonitor.ReadClock = clientService.ReadClock
 	s.poller = newPoller(s)
 	clientService.AddReadRevoker(s.revokeReads)
 	return s

@@ -3,7 +3,6 @@ package respserver
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"math"
@@ -17,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tervola/quorate/internal/base/nonblocking"
-	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 )
 
@@ -37,8 +35,6 @@ type socket struct {
 	// Conn supplies the addresses.
 	net.Conn
 	readingStopped, isInterrupted atomic.Bool
-	// hasInputEnded says that the reader has seen io.EOF. TLS reports that for a close_notify, which needs no FIN.
-	hasInputEnded atomic.Bool
 	// connection is charged for the backlog.
 	connection *connection
 	// backlogBytes includes the chunk being written. It is positive exactly while drainBacklog runs.
@@ -48,9 +44,8 @@ type socket struct {
 	polled             bool
 	remainingReadCount int
 	readBytes          int64
-	tracker            arrival.Tracker
-	// splitter stays zero without TLS.
-	splitter arrival.Splitter
+	// hasInputEnded says that the reader has seen io.EOF. TLS reports that for a close_notify, which needs no FIN.
+	hasInputEnded bool
 	// skipsWait makes Read behave as if the socket were polled.
 	skipsWait bool
 	// prefix is input that has been read from descriptor but not parsed, of a connection that changes its process.
@@ -80,19 +75,8 @@ func (s *socket) initialize(tcp clientlistener.Socket, c *connection) error {
 }
 
 // Read implements io.Reader.
-func (s *socket) Read(buffer []byte) (int, error) {
-	if _, isSecure := s.connection.stream.(*tls.Conn); isSecure {
-		return s.splitter.Read(s.readInput, buffer)
-	}
-	return s.readInput(buffer)
-}
-
-func (s *socket) readInput(buffer []byte) (count int, err error) {
-	defer func() {
-		if s.readBytes += int64(count); count > 0 {
-			s.connection.hasTrailingInput = true // Until the bytes have yielded plain text.
-		}
-	}()
+func (s *socket) Read(buffer []byte) (count int, err error) {
+	defer func() { s.readBytes += int64(count) }()
 	if s.remainingReadCount == 0 {
 		return 0, syscall.EAGAIN
 	}
@@ -112,30 +96,17 @@ func (s *socket) readInput(buffer []byte) (count int, err error) {
 		s.connection.inputAge.advanceMark(s)
 	}
 	if !s.polled && !s.skipsWait {
-		count, err = s.waitAndRead(buffer)
+		count, err = s.file.Read(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) && s.isInterrupted.Load() {
 			err = interruptedError{}
 		}
 		return count, err
 	}
-	return s.readDescriptor(nonblocking.ReadSocket, s.descriptor, buffer)
-}
-
-func (s *socket) waitAndRead(buffer []byte) (int, error) {
-	raw, err := s.file.SyscallConn()
-	if err != nil {
-		return 0, err
+	count, err = nonblocking.ReadSocket(s.descriptor, buffer)
+	if count == 0 && err == nil {
+		err = io.EOF
 	}
-	return arrival.WaitAndRead(raw, func(descriptor int) (int, error) {
-		return s.readDescriptor(syscall.Read, descriptor, buffer)
-	})
-}
-
-func (s *socket) readDescriptor(read func(int, []byte) (int, error), descriptor int, buffer []byte) (int, error) {
-	if c := s.connection; c.arrivalMark.table != nil {
-		s.tracker.Reset(c.server.convertFromSystemTime(c.arrivalMark.getValue().Load()))
-	}
-	return s.tracker.Read(read, descriptor, buffer)
+	return max(count, 0), err
 }
 
 // SyscallConn implements syscall.Conn until the socket is first polled, and so during a TLS handshake.
@@ -152,7 +123,6 @@ func (s *socket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.descriptor = -1
-	s.tracker.Close()
 	return s.file.Close()
 }
 

@@ -135,3 +135,19 @@ func countAllowedCores() int {
 	}
 	return cores.Count()
 }
+
+// countUnreadBytes returns the size of the input that the kernel holds.
+func countUnreadBytes(descriptor int) int {
+	count, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ) // If it fails, so does the next read.
+	return count
+}
+
+// hasPeerClosed also sees an end of input behind unread bytes.
+func hasPeerClosed(descriptor int) bool {
+	polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}
+	for {
+		if count, err := unix.Poll(polled, 0); !errors.Is(err, unix.EINTR) {
+			return count != 0
+		}
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // pollSet does not exist without epoll: every connection keeps its own goroutine.
@@ -21,3 +23,16 @@ func (*pollSet) interruptWait()          {}
 func (*pollSet) close()                  {}
 
 func countAllowedCores() int { return runtime.NumCPU() }
+
+// countUnreadBytes returns the size of the input that the kernel holds.
+func countUnreadBytes(descriptor int) int {
+	const fionread = 0x4004667f                        // As on macOS and the BSDs.
+	count, _ := unix.IoctlGetInt(descriptor, fionread) // If it fails, so does the next read.
+	return count
+}
+
+// hasPeerClosed sees the end of input only once all before it has been read.
+func hasPeerClosed(descriptor int) bool {
+	count, _, err := unix.Recvfrom(descriptor, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	return (err == nil && count == 0) || errors.Is(err, unix.ECONNRESET)
+}

@@ -1,7 +1,6 @@
 package respserver
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/resp"
-	"github.com/tervola/quorate/internal/frontend/arrival"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/metadata/auth"
@@ -43,10 +41,6 @@ type ConnectionState struct {
 	InputAge time.Duration `json:"input_age_ns"`
 	// InputContact was the exporter's contact at that time.
 	InputContact api.Position `json:"input_contact,omitzero"`
-	// DrainedAt precedes those bytes, on the machine's boot clock. Release 0.3.0 omits it.
-	DrainedAt int64 `json:"drained_at_ns,omitempty"`
-	// ArrivalMark belongs to the relay that feeds the socket.
-	ArrivalMark ArrivalMark `json:"-"`
 }
 
 // Stream is a connection whose Read and Write block, and may run concurrently.
@@ -55,8 +49,6 @@ type Stream interface {
 	CloseWrite() error
 	// GetArrivalTime returns a time before which no byte of the last Read had arrived.
 	GetArrivalTime() time.Time
-	// UpdateArrivalMark follows a Read. The successor must have read all but queuedBytes of the earlier ones.
-	UpdateArrivalMark(queuedBytes int)
 }
 
 // ExportedConnection is the argument of an ExportFunc.
@@ -123,28 +115,17 @@ func (c *connection) exportConnection() {
 		HasFailedSelect: c.hasFailedSelect, HasReplyTimeout: c.hasReplyTimeout, Input: c.socket.prefix,
 		Name: c.activity.name.Load(), Library: c.activity.library.Load(),
 	}
-	if len(exported.Input) > 0 || arrival.CountUnreadBytes(c.socket.descriptor) > 0 {
+	if len(exported.Input) > 0 || countUnreadBytes(c.socket.descriptor) > 0 {
 		exported.InputAge, exported.InputContact = time.Since(c.inputAge.arrivedAfter), c.inputAge.contact
 	}
-	drainedAt := cmp.Or(c.undatedSince, c.socket.tracker.GetLowerBound())
-	if !c.isRelayed {
-		drainedAt = c.socket.tracker.MeasureEmptyTime(c.socket.descriptor)
-	}
-	exported.DrainedAt, exported.ArrivalMark = c.server.convertToSystemTime(drainedAt), c.arrivalMark
-	var markErr error
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		c.socket.resumeReading()
-		if exported.ArrivalMark, markErr = c.server.arrivalTables.allocateMark(); markErr == nil {
-			exported.PlainText = &plainTextStream{Conn: secure, connection: c, mark: exported.ArrivalMark}
-			exported.PlainText.UpdateArrivalMark(0)
-		} else {
-			c.service.GetLogger().Warn("closing a TLS connection that cannot be relayed", "error", markErr)
-		}
+		exported.PlainText = &plainTextStream{Conn: secure, connection: c}
 	}
 	registry := c.server.registry
 	registry.exportingCount.Add(1)
 	// failedHello is a hash that no other process can compute.
-	isExported := markErr == nil && !c.socket.readingStopped.Load() && c.failedHello == 0 &&
+	isExported := !c.socket.readingStopped.Load() && c.failedHello == 0 &&
 		(*registry.export.Load())(exported) == nil
 	registry.exportingCount.Add(-1)
 	if !isExported {
@@ -184,25 +165,11 @@ func (s *socket) resumeReading() {
 type plainTextStream struct {
 	*tls.Conn
 	connection *connection
-	mark       ArrivalMark
-	// The last Read has returned the plain text from chunkOffset to readBytes.
-	chunkOffset, readBytes int64
-	checkpoint             arrival.Checkpoint
 }
 
 func (s *plainTextStream) Read(buffer []byte) (int, error) {
 	defer s.connection.noteBlock() // The caller may block before it reads again.
-	count, err := s.Conn.Read(buffer)
-	s.chunkOffset, s.readBytes = s.readBytes, s.readBytes+int64(count)
-	return count, err
-}
-
-// UpdateArrivalMark relies on TLS reading the socket only when it holds no complete record.
-func (s *plainTextStream) UpdateArrivalMark(queuedBytes int) {
-	next := arrival.Checkpoint{Offset: s.chunkOffset, ArrivedAfter: s.connection.socket.tracker.GetLowerBound()}
-	if arrivedAfter, isReached := s.checkpoint.Advance(s.chunkOffset-int64(queuedBytes), next); isReached {
-		s.mark.getValue().Store(s.connection.server.convertToSystemTime(arrivedAfter))
-	}
+	return s.Conn.Read(buffer)
 }
 
 func (s *plainTextStream) GetArrivalTime() time.Time { return s.connection.inputAge.arrivedAfter }
@@ -236,13 +203,6 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 	c.activity.library.Store(state.Library)
 	c.hasReplyTimeout = state.HasReplyTimeout
 	c.socket.prefix = state.Input
-	c.arrivalMark = state.ArrivalMark
-	if state.DrainedAt != 0 {
-		c.socket.tracker.Reset(s.convertFromSystemTime(state.DrainedAt))
-	}
-	if c.isRelayed && c.arrivalMark.table == nil {
-		c.undatedSince = c.socket.tracker.GetLowerBound()
-	}
 	if state.InputAge > 0 {
 		arrivedAfter := time.Now().Add(-state.InputAge)
 		c.inputAge = inputAge{

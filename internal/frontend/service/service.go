@@ -93,10 +93,9 @@ type Service struct {
 	publishedStats Stats
 
 	// The remaining fields belong to the loop.
-	spareInbox      []Submission
-	heldCalls       overload.Queue[Submission]
-	stats           Stats
-	delayedFailures delayedFailures
+	spareInbox []Submission
+	heldCalls  overload.Queue[Submission]
+	stats      Stats
 }
 
 // New returns a Service, which refuses requests until the first SetState.
@@ -144,7 +143,6 @@ func (s *Service) Advance() host.Time {
 	clear(calls)
 	s.spareInbox = calls[:0]
 	deadline = min(deadline, s.backend.Advance())
-	deadline = min(deadline, s.delayedFailures.deliverDue(s.ReadClock()))
 	s.stats.Stats = s.backend.GetStats()
 
 	s.mutex.Lock()

@@ -68,9 +68,6 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 		return api.Response{}, err
 	}
 	*request = call.Request // The backend writes to call.Request, so the checks below read this copy.
-	if stream := clientlistener.FindHTTPStream(ctx); stream != nil && HasClientID(call) {
-		call.ArrivedAt, call.Session.Peer = stream.GetArrivalTime(), stream
-	}
 	if HasEffect(request) {
 		return a.service.ExecuteCall(ctx, call)
 	}
@@ -103,7 +100,7 @@ func (s *Service) ExecuteCall(ctx context.Context, call *gateway.Call) (api.Resp
 func (s *Service) StartCall(ctx context.Context, call *gateway.Call) (waitForResponse func() api.Response) {
 	request, idText := &api.Request{Kind: call.Request.Kind}, call.IDText // The backend writes to call.Request.
 	result, isFromClient := make(chan api.Response, 1), call.Session != nil && !call.IsResubmission
-	deliver := func(call *gateway.Call) {
+	call.Done = func(call *gateway.Call) {
 		if call.Ticket.IsCounted() {
 			call.Ticket.Release(call.Response.Error)
 		}
@@ -112,7 +109,6 @@ func (s *Service) StartCall(ctx context.Context, call *gateway.Call) (waitForRes
 		s.RecordStages(call, now, now)
 		result <- call.Response
 	}
-	call.Done = func(call *gateway.Call) { s.DeliverResponse(call, deliver) }
 	s.SubmitCalls(Submission{ctx, call})
 	return func() api.Response {
 		response := api.Response{Kind: request.Kind}

@@ -86,11 +86,6 @@ func (c *ControlPlane) ProposeAsLeader(command metadata.LeaderCommand) {
 // ConfirmEpoch implements metadata.Link.
 func (c *ControlPlane) ConfirmEpoch() { c.Loop.Post(c.Node.ConfirmEpoch) }
 
-// RecordRefusals implements metadata.Link.
-func (c *ControlPlane) RecordRefusals(epoch uint64, now host.Time, requestHashes []uint64) {
-	c.Loop.Post(func() { c.Node.RecordRefusals(epoch, now, requestHashes) })
-}
-
 // Resign implements metadata.Link.
 func (c *ControlPlane) Resign(epoch uint64, successor api.NodeID, isLogSafe bool) {
 	c.Loop.Post(func() { c.Node.Resign(epoch, successor, isLogSafe) })

@@ -41,8 +41,6 @@ type Ready struct{}
 type Connection struct {
 	respserver.ConnectionState
 	Login Login `json:"login"`
-	// ArrivalMarkIndex locates the ArrivalMark in the second descriptor, if there is one. Release 0.3.0 closes that.
-	ArrivalMarkIndex int `json:"arrival_mark_index,omitempty"`
 	// IsSuperseded replaces the other fields in the only message for a successor that was not the first to be ready.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
 	// Refusal, unless empty, is the reason for IsSuperseded: the predecessor keeps its clients.

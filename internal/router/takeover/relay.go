@@ -134,9 +134,6 @@ type timedWriter struct {
 }
 
 func (w timedWriter) Write(data []byte) (int, error) {
-	if queuedBytes, isKnown := countQueuedBytes(w.connection); isKnown {
-		w.source.UpdateArrivalMark(queuedBytes)
-	}
 	_ = w.connection.SetWriteDeadline(w.source.GetArrivalTime().Add(w.maxWait)) // It fails only if the write does.
 	return w.connection.Write(data)
 }

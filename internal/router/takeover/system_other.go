@@ -14,5 +14,3 @@ const (
 )
 
 func getPeerCredentials(*net.UnixConn) (pid, uid int, err error) { return 0, 0, errors.ErrUnsupported }
-
-func countQueuedBytes(*net.UnixConn) (queuedBytes int, isKnown bool) { return 0, false }

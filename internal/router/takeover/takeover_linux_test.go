@@ -60,7 +60,6 @@ func TestDescriptorsStayWithTheirMessages(t *testing.T) {
 type promptStream struct{ *net.UnixConn }
 
 func (promptStream) GetArrivalTime() time.Time { return time.Now() }
-func (promptStream) UpdateArrivalMark(int)     {}
 
 func addStream(t *testing.T, relay *Relay, client *net.UnixConn) (successor *net.UnixConn) {
 	require.NoError(t, relay.AddStream(promptStream{client}, relay.maxPause, func(descriptor int) error {

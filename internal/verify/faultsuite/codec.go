@@ -160,6 +160,10 @@ func (d replyDecoder) decodeError(text string) {
 	default:
 		d.setResult(errorResults, err.Code.String())
 	}
+	code := api.ParseError(text).Code
+	if d.record.Kind.IsWrite() && d.record.RequestNumber != 0 && (code == api.CodeRefused || code == api.CodeAborted) {
+		d.record.Flags |= historycheck.FinalError
+	}
 }
 
 func (d replyDecoder) requireValid(isValid bool) bool {

@@ -83,7 +83,7 @@ func (c *loadClient) drawFollowUps(previous *historycheck.Record) {
 // drawPromptFollowUp resends or cancels most writes with an unknown outcome. It follows up a few of the others.
 func (c *loadClient) drawPromptFollowUp(previous *historycheck.Record) {
 	isUnknown := previous.Result == historycheck.Unknown || previous.Result == historycheck.Disconnected
-	hasFailed := previous.Result == historycheck.Aborted || previous.Result == historycheck.Conflict
+	hasFailed := previous.Flags.Has(historycheck.FinalError) || previous.Result == historycheck.Conflict
 	isAcknowledged := previous.Result == historycheck.OK
 	switch percentile := c.random.IntN(100); {
 	case percentile < 2:

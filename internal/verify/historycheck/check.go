@@ -26,7 +26,7 @@ const (
 	Linearizable     Promise = "linearizability without positions"
 	ExactSnapshots   Promise = "a snapshot is the state at its position"
 	AtMostOnce       Promise = "at most once"
-	FinalOutcomes    Promise = "conflicts and cancellations are final"
+	FinalOutcomes    Promise = "conflicts, cancellations and errors are final"
 	DistinctRequests Promise = "an ID names one request"
 	ReplaysMarked    Promise = "replayed marks each later receipt"
 	TimelyExpiry     Promise = "no row expires early"

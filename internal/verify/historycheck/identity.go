@@ -20,7 +20,8 @@ func (c *checker) checkReplayed(w *write, r *Record) {
 	}
 }
 
-// checkFinalFailure verifies that no attempt of w took effect, since r reported it as conflicting or cancelled.
+// checkFinalFailure verifies that no attempt of w took effect, since r reported a conflict, a cancellation or a
+// final error.
 func (c *checker) checkFinalFailure(w *write, r *Record) {
 	c.expect(FinalOutcomes, w.position == api.Position{}, "the write took effect at %v despite the outcome of %v",
 		&w.position, r)

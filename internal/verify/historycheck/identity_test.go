@@ -22,6 +22,8 @@ func newIdentityFixture() *fixture {
 	addWrite("second claim", Record{Kind: Claim, ID: 33, Position: newPosition(2, 33)})
 	addWrite("delayed", Record{Kind: Put, ID: 34, Result: Disconnected})
 	addWrite("cancel", Record{Kind: Cancel, ID: 34, Result: Cancelled})
+	addWrite("held", Record{Kind: Put, ID: 39, Result: Disconnected})
+	addWrite("refused resend", Record{Kind: Put, ID: 39, Attempt: 1, Result: Refused, Flags: FinalError})
 	addWrite("late cancel", Record{
 		Kind: Cancel, ID: 33, Position: newPosition(2, 33), Rule: MajorityCluster, ConfirmedBy: 0b110,
 	})
@@ -65,6 +67,7 @@ func TestEachIdentityViolationIsDetected(t *testing.T) {
 		{ReplaysMarked, "second receipt is not marked", "resend", func(_ *fixture, r *Record) { r.Flags = 0 }},
 		{FinalOutcomes, "despite the outcome.*CONFLICT", "", applyWrite("failed claim")},
 		{FinalOutcomes, "despite the outcome.*cancelled", "", applyWrite("delayed")},
+		{FinalOutcomes, "despite the outcome.*REFUSED", "", applyWrite("held")},
 		{FinalOutcomes, "despite the outcome", "late cancel", func(_ *fixture, r *Record) {
 			r.Kind = Outcome
 			r.Result = Conflict

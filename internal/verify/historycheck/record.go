@@ -144,6 +144,8 @@ const (
 	AtRisk
 	InDoubt
 	Replayed
+	// FinalError marks a REFUSED or ABORTED that a write under its own request ID got as such, and not quoted in an UNKNOWN.
+	FinalError
 )
 
 // Has reports whether flag is set.

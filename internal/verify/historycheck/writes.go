@@ -58,6 +58,10 @@ func (c *checker) checkAttempt(t *timeline, r *Record) {
 	if r.Start-w.firstStart > time.Minute {
 		c.Counts["resend after more than a minute"]++
 	}
+	if r.Flags.Has(FinalError) {
+		c.Counts["final error"]++
+		c.checkFinalFailure(w, r)
+	}
 	switch r.Result {
 	case Conflict:
 		c.checkConflict(t, r)

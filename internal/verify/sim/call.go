@@ -29,6 +29,8 @@ type call struct {
 	lateTag uint64
 	// invokedEpoch is the last epoch that had an elected leader at invokedAt.
 	invokedEpoch uint64
+	// hasFinalErrors says that the gateway knew of api.ClusterVersion5 at invokedAt, and so did every leader of the call.
+	hasFinalErrors bool
 	// rank is the call's point in the serial order, once the oracle has found one; otherwise noRank.
 	rank int
 	// explains reports whether the state at a rank gives the response of a read or a conflict.
@@ -75,6 +77,7 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 		Call: gateway.Call{Request: request, Session: session}, number: len(o.calls) + 1, invokedAt: s.now, rank: noRank,
 	}
 	c.process, c.invokedEpoch = p, s.getElectedEpoch()
+	c.hasFinalErrors = p.engineView.State != nil && p.engineView.State.GetClusterVersion() >= api.ClusterVersion5
 	c.Done = func(*gateway.Call) {
 		c.completedAt = s.now
 		c.Ticket.Release(c.Response.Error)
@@ -83,8 +86,6 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 		s.tracef("%s: %v", n, c)
 		if err := c.Response.Error; err != nil {
 			s.countEvent("reply_" + strings.ToLower(err.Code.String()))
-		} else if c.Response.NeedsRenewal {
-			s.fail(CheckerReceipt, "%v is the leader's deferral, which no checker has examined", c)
 		} else if c.lateTag != 0 && c.lateTag == c.Request.Tag {
 			s.fail(CheckerSingleLeader, "%v has the rows of a leader that was deposed before the call", c)
 		}
@@ -95,7 +96,6 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 	o.calls = append(o.calls, c)
 	p.calls = append(p.calls, c)
 	s.tracef("%s: %v", n, c)
-	c.ArrivedAt = n.clock.read(s.now)
 	p.receiveCall(c)
 	return c
 }

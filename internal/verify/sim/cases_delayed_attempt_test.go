@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/gateway"
 )
 
 // This file scripts the executions in which an older attempt or record could contradict the reply to a newer one.
@@ -31,22 +30,7 @@ func TestAnsweredAttemptHasNoEffectAfterItsResendFailed(t *testing.T) {
 			release()
 			s.runFor(2 * time.Second)
 			s.requireValue("bookings", "b", "")
-			s.requireSuccess(s.startCall("a2", booking))
+			s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, s.startCall("a2", booking))
 		})
 	}
-}
-
-func TestRetryThroughAnotherGatewayKeepsItsPipelineInOrder(t *testing.T) {
-	s := newScenario(t, threeNodes)
-	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
-	booking := newIDWrite("", "x", "async", newPut("bookings", "b", "confirmed"))
-	s.requireError(api.CodeRefused, s.startCall("a2", booking))
-	booking.Scope = []byte("majority")
-	session := new(gateway.Session)
-	retry := s.submit(s.findNode("a3"), session, booking, nil)
-	later := s.submit(s.findNode("a3"), session, newWrite("majority", newPut("bookings", "b", "cancelled")), nil)
-	s.requireSuccess(retry)
-	s.requireSuccess(later)
-	require.NotEqual(t, retry.firstTag, retry.Request.Tag, "the first attempt was deferred")
-	s.requireValue("bookings", "b", "cancelled")
 }

@@ -56,5 +56,5 @@ func TestRemovalEndsOnlyTheRequestsThatNeedTheRemovedNode(t *testing.T) {
 	heal()
 	s.requireSuccess(satisfiable)
 	require.True(t, s.requireSuccess(degraded).Receipt.Degraded)
-	s.requireSuccess(s.startCall("a1", write))
+	s.requireSuccess(s.startCall("a1", newIDWrite("alice", "retry", allNodes, write.Operations...)))
 }

@@ -128,7 +128,7 @@ func TestConflictAfterAnAbortOnOneOfTwoNodesAwaitsAStoredStamp(t *testing.T) {
 	s.runFor(300 * time.Millisecond)
 	require.False(t, first.isCompleted() || resend.isCompleted())
 	s.setPeerStampsStalled(false)
-	s.requireError(api.CodeAborted, first)
+	s.requireError(api.CodeConflict, first) // The resend has given the request its outcome before the cancellation.
 	s.requireError(api.CodeConflict, resend)
 }
 

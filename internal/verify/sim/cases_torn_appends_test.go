@@ -82,30 +82,32 @@ func TestPowerLossRecordsAPossibleLossOfMajorityWritesOnlyIfItTearsAMajority(t *
 func TestPowerLossThatTearsManyLogsRecordsAPossibleLossOfWeakWrites(t *testing.T) {
 	for name, isDamaged := range map[string]bool{"torn": false, "damaged": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, threeByThree)
-			s.commitWrite("majority", newPut("bookings", "k", "1"))
-			s.confineLog("a1,a2")
-			s.runFor(time.Second)
-			surviving := s.commitWrite("any_two", newPut("events", "k", "1")).Position
-			s.runFor(5 * time.Millisecond)
-			s.stallControlDisks(true)
-			s.runFor(5 * time.Millisecond)
-			if isDamaged {
-				s.commitWrite("any_two", newPut("events", "k", "2"))
-				for _, holder := range s.getNodes("a1,a2") {
-					holder.tearLastFrames(1)
+			forEachSeed(t, func(t *testing.T) {
+				s := newScenario(t, threeByThree)
+				s.commitWrite("majority", newPut("bookings", "k", "1"))
+				s.confineLog("a1,a2")
+				s.runFor(time.Second)
+				surviving := s.commitWrite("any_two", newPut("events", "k", "1")).Position
+				s.runFor(5 * time.Millisecond)
+				s.stallControlDisks(true)
+				s.runFor(5 * time.Millisecond)
+				if isDamaged {
+					s.commitWrite("any_two", newPut("events", "k", "2"))
+					for _, holder := range s.getNodes("a1,a2") {
+						holder.tearLastFrames(1)
+					}
 				}
-			}
-			s.tearLogs(largestMinority)
-			s.stallControlDisks(false)
-			s.network.removeAllFaults()
-			s.startNodes(allMembers)
-			s.waitForLeader(2)
-			s.requireLift()
-			s.requireValue("bookings", "k", "1")
-			s.requireValue("events", "k", "1")
-			s.requireLossBefore(api.Position{Epoch: 1, Index: surviving.Index + 1}, true)
-			require.Equal(t, []string{"events"}, s.state.GetTableNames(s.state.Losses[0].Tables))
+				s.tearLogs(largestMinority)
+				s.stallControlDisks(false)
+				s.network.removeAllFaults()
+				s.startNodes(allMembers)
+				s.waitForLeader(2)
+				s.requireLift()
+				s.requireValue("bookings", "k", "1")
+				s.requireValue("events", "k", "1")
+				s.requireLossBefore(api.Position{Epoch: 1, Index: surviving.Index + 1}, true)
+				require.Equal(t, []string{"events"}, s.state.GetTableNames(s.state.Losses[0].Tables))
+			})
 		})
 	}
 }

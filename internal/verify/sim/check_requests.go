@@ -36,12 +36,19 @@ func (c *call) isCancelled() bool {
 		c.hasErrorReason(api.CodeAborted, api.ErrorCancelled)
 }
 
+// isDenied reports whether c is a write under its client's ID for which the client gets REFUSED or ABORTED.
+func (c *call) isDenied() bool {
+	return c.Request.Origin != 0 && c.hasError(api.CodeRefused, api.CodeAborted) && c.Response.Error.CoversAllAttempts()
+}
+
 // checkRequests checks that each request has one final outcome, and that no reply is about another request.
 func (o *serialOrder) checkRequests() {
 	for _, c := range o.completedCalls {
 		switch {
 		case c.isCancelled():
 			o.checkCancellation(c)
+		case c.isDenied() && c.hasFinalErrors:
+			o.checkFinalError(c)
 		case c.Request.Kind == api.KindCancel && c.hasSucceeded() && c.Response.Outcome != api.OutcomeCommitted:
 			o.fail(CheckerFinalOutcome, "%v, which is not final", c)
 		case c.Request.Kind != api.KindWrite:
@@ -124,14 +131,61 @@ func (o *serialOrder) checkConflictIsFinal(c *call) {
 }
 
 func (o *serialOrder) checkCancellation(c *call) {
-	for _, write := range o.effectiveByKey[c.Request.DeriveKey()] {
-		o.fail(CheckerFinalOutcome, "%v, but a write with that ID took effect at %v", c, write.version)
-	}
-	// The final requests know an ID only by its key.
+	o.checkNoWriteWithID(c)
 	if !slices.ContainsFunc(o.calls, func(other *call) bool {
-		return other.Request.Kind == api.KindCancel && (c.hasSameID(other) || c.Request.ID == other.Request.DeriveKey())
+		// The final requests know an ID only by its key.
+		isOfID := c.hasSameID(other) || c.Request.ID == other.Request.DeriveKey()
+		return isOfID && (other.Request.Kind == api.KindCancel || o.mayHaveCancelledID(other))
 	}) {
-		o.fail(CheckerFinalOutcome, "%v, but its user has not cancelled that ID", c)
+		o.fail(CheckerFinalOutcome, "%v, but its user has not cancelled that ID, and no write with it has failed", c)
+	}
+}
+
+// mayHaveCancelledID reports whether a leader may have cancelled the ID of c for a final error.
+func (o *serialOrder) mayHaveCancelledID(c *call) bool {
+	hasFailed := !c.isCompleted() || c.hasError(api.CodeRefused, api.CodeAborted, api.CodeUnknown)
+	return c.Request.Origin != 0 && hasFailed && o.state.GetClusterVersion() >= api.ClusterVersion5
+}
+
+// checkFinalError checks that the error of c has cancelled its ID.
+func (o *serialOrder) checkFinalError(c *call) {
+	o.countEvent("final_error_checked")
+	o.checkNoWriteWithID(c)
+	for _, later := range o.completedCalls {
+		isOfID := later.Request.Kind == api.KindOutcome && later.hasSucceeded() && c.hasSameID(later)
+		isOpen := later.Response.Outcome == api.OutcomeNotFound || later.Response.Outcome == api.OutcomeAborted
+		isRemembered := later.completedAt-c.invokedAt <= o.config.getRequestIDRetention()
+		if isOfID && isOpen && isRemembered && later.invokedAt > c.completedAt {
+			o.fail(CheckerFinalOutcome, "%v, but then %v", c, later)
+		}
+	}
+}
+
+// checkNoWriteWithID takes a call that was told that no write with its ID takes effect.
+func (o *serialOrder) checkNoWriteWithID(c *call) {
+	for _, write := range o.effectiveByKey[c.Request.DeriveKey()] {
+		if o.isAboutReuseOfMissingWrite(c, write) {
+			o.countEvent("cancellation_excused_by_reused_id")
+		} else {
+			o.fail(CheckerFinalOutcome, "%v, but a write with that ID took effect at %v", c, write.version)
+		}
+	}
+}
+
+// isAboutReuseOfMissingWrite reports whether the reply to c speaks of another request that has reused the ID of write,
+// and was invoked before write was merged. No leader could know that ID then. A CANCEL speaks of every request.
+func (o *serialOrder) isAboutReuseOfMissingWrite(c *call, write *loggedWrite) bool {
+	isReuse := func(other *call) bool {
+		return other.Request.DeriveKey() == write.entry.ID && other.getIdentity() != write.getIdentity() &&
+			o.mayHaveCancelledID(other) && other.invokedAt < write.mergedAt
+	}
+	switch {
+	case !write.wasMerged || c.invokedAt >= write.mergedAt:
+		return false
+	case c.Request.Kind == api.KindOutcome:
+		return slices.ContainsFunc(o.calls, isReuse)
+	default:
+		return isReuse(c)
 	}
 }
 
