@@ -56,6 +56,9 @@ for each pipelined command. So RESP calls the two steps on its pooled commands, 
 routers of 0.4.0 log in and send `ROUTER` on the client port. It shares no other state with the RESP server. `Conn.Send` is safe on any
 goroutine, so a writer other than the gateway loop can use it.
 
+**`dispatchCommand` had the highest complexity in the tree, 34.** The split did not change that, because its branches are RESP's own.
+It is now three steps that share one `loginCheck`: `parseArguments`, `startCommand` and `rejectCommand`. A new mode adds one case to the last.
+
 ## What changed in behavior
 
 - HTTP compresses a write's values after its admission, and in place, as RESP does. Its reads no longer record a parse stage, which RESP's never did.

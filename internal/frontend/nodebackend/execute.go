@@ -25,7 +25,7 @@ func (b *Backend) Resubmit(ctx context.Context, requests []api.Request) []api.Re
 	for i := range requests {
 		requests[i].Author = auth.GetAuthor(ctx)
 		b.service.GetCodec().EncodeRequest(&requests[i])
-		waiters = append(waiters, b.service.StartCall(ctx, &gateway.Call{
+		waiters = append(waiters, b.service.SubmitSingleCall(ctx, &gateway.Call{
 			Request: requests[i], IsResubmission: true, Session: session,
 		}))
 	}

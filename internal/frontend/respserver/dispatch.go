@@ -1,6 +1,7 @@
 package respserver
 
 import (
+	"cmp"
 	"net"
 	"sync"
 
@@ -65,27 +66,23 @@ func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
 	return consumed, err
 }
 
+// loginCheck is the result of checking a connection's login for one command. Each command gets its own, because a user
+// may be changed or dropped at any time.
+type loginCheck struct {
+	// access is valid if err is nil.
+	access service.Access
+	err    error
+	// isOutdated is the result of service.LoginReview.IsOutdated. err is then not to be trusted.
+	isOutdated bool
+}
+
 // dispatchCommand returns a size of 0 if the command at the start of input is incomplete.
 func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
-	c, limits := d.connection, commandLimits
-	access, accessErr := c.service.GetAccess(c.identity)
-	if accessErr != nil && c.service.GetState() != nil {
-		// A server that has not joined reads the whole command, because its refusal must name the request ID.
-		limits = anonymousLimits
-	} else if accessErr == nil && len(input) >= pooledBufferBytes && access.GetHighestRight() < auth.Write {
-		limits = readerLimits
-	}
-	hasOutdatedLogin := c.loginReview.IsOutdated(c.service, c.identity)
-	d.arguments, size, err = c.parser.Parse(input, limits, d.arguments)
-	if err != nil && limits == readerLimits {
-		size, err = d.reviewReaderLimits(&access, input, err)
-	}
-	if err != nil {
-		if hasOutdatedLogin {
-			err = service.ErrOutdatedLogin
-		} else if accessErr != nil {
-			err = accessErr
-		}
+	c := d.connection
+	var login loginCheck
+	login.access, login.err = c.service.GetAccess(c.identity)
+	login.isOutdated = c.loginReview.IsOutdated(c.service, c.identity)
+	if size, err = d.parseArguments(&login, input); err != nil {
 		d.publishCommands()
 		return 0, c.rejectInput(err)
 	}
@@ -93,27 +90,75 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 		return size, nil
 	}
 	c.activity.commandCount.Add(1)
-	specification := findCommand(d.arguments[0])
-	if accessErr != nil && specification.isAdmin {
-		access, accessErr = c.service.GetAdminAccess(c.identity)
+	d.startCommand(&login, findCommand(d.arguments[0]))
+	if d.isClosing {
+		return size, errQuit
 	}
-	access.Address = c.accepted.GetOwner().Address
-	if accessErr == nil {
-		err = d.identifyConnection()
+	return size, nil
+}
+
+// parseArguments sets d.arguments. The login decides how large the command may be, so that a client without rights
+// cannot occupy the input budget. The error is the connection's last reply.
+func (d *dispatcher) parseArguments(login *loginCheck, input []byte) (size int, err error) {
+	c, limits := d.connection, commandLimits
+	if login.err != nil && c.service.GetState() != nil {
+		// A server that has not joined reads the whole command, because its refusal must name the request ID.
+		limits = anonymousLimits
+	} else if login.err == nil && len(input) >= pooledBufferBytes && login.access.GetHighestRight() < auth.Write {
+		limits = readerLimits
 	}
-	if specification.usesData && accessErr == nil {
-		d.waitForOtherUser()
+	d.arguments, size, err = c.parser.Parse(input, limits, d.arguments)
+	if err != nil && limits == readerLimits {
+		size, err = d.reviewReaderLimits(&login.access, input, err)
 	}
 	switch {
-	case err != nil:
-		d.addResult(specification, nil, err)
-	case hasOutdatedLogin && !specification.allowsAnonymous:
+	case err == nil:
+		return size, nil
+	case login.isOutdated:
+		return 0, service.ErrOutdatedLogin
+	default:
+		return 0, cmp.Or(login.err, err)
+	}
+}
+
+// startCommand adds the parsed command to the pipeline, as a call or with its reply.
+func (d *dispatcher) startCommand(login *loginCheck, specification *commandSpecification) {
+	c := d.connection
+	if login.err != nil && specification.isAdmin {
+		login.access, login.err = c.service.GetAdminAccess(c.identity)
+	}
+	login.access.Address = c.accepted.GetOwner().Address
+	if login.err == nil {
+		err := d.identifyConnection()
+		if specification.usesData {
+			d.waitForOtherUser()
+		}
+		if err != nil {
+			d.addResult(specification, nil, err)
+			return
+		}
+	}
+	switch {
+	case d.rejectCommand(login, specification):
+	case specification.parse != nil:
+		d.forwardCommand(login.access, specification)
+	default:
+		reply, err := specification.run(d, login.access, d.arguments[1:])
+		d.addResult(specification, reply, err)
+	}
+}
+
+// rejectCommand adds an error reply and returns true if the command must not run. The first case that applies selects
+// the error. An outdated login comes first, because it may be the only reason for login.err.
+func (d *dispatcher) rejectCommand(login *loginCheck, specification *commandSpecification) bool {
+	switch c := d.connection; {
+	case login.isOutdated && !specification.allowsAnonymous:
 		d.addReply(nil, explainRejection(d.arguments, service.ErrOutdatedLogin))
 		d.closeConnection()
 	case c.insideMulti && !specification.runsInsideMulti:
 		d.addReply(nil, errInsideMulti)
-	case accessErr != nil && !specification.allowsAnonymous:
-		d.denyAccess(specification, accessErr)
+	case login.err != nil && !specification.allowsAnonymous:
+		d.denyAccess(specification, login.err)
 	case len(d.arguments) <= specification.minArguments:
 		d.addReply(nil, newArityError(specification.syntax))
 	case c.hasFailedSelect && specification.usesData:
@@ -121,16 +166,10 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	case specification.hasEffect && c.inputAge.exceeds(c.service.GetBackend().GetMaxInputAge()):
 		d.addReply(nil, explainRejection(d.arguments, errOldInput))
 		d.closeConnection()
-	case specification.parse != nil:
-		d.forwardCommand(access, specification)
 	default:
-		reply, err := specification.run(d, access, d.arguments[1:])
-		d.addResult(specification, reply, err)
+		return false
 	}
-	if d.isClosing {
-		return size, errQuit
-	}
-	return size, nil
+	return true
 }
 
 // reviewReaderLimits parses input within commandLimits if a confirmed state gives the user a write right. denial is the

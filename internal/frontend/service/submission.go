@@ -62,7 +62,8 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 		Request: *request, IDText: idText, BufferBytes: forward.EstimateRequestSize(request),
 		Session: &gateway.Session{Output: a.Output},
 	}
-	// The client sends one request at a time, so it is a closed loop, which is never shed. StartCall releases the ticket.
+	// The client sends one request at a time, so it is a closed loop, which is never shed. SubmitSingleCall releases
+	// the ticket, because nothing reads the admission again.
 	admission := Admission{accepted: clientlistener.FindConn(ctx)}
 	if err := a.PrepareCall(ctx, call, &admission, Input{ReadAt: a.service.ReadClock()}); err != nil {
 		return api.Response{}, err
@@ -86,18 +87,18 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 	return response, err
 }
 
-// ExecuteCall is StartCall and the wait for its response. The error is a *api.Error, also in Response.Error.
+// ExecuteCall is SubmitSingleCall and the wait for its response. The error is a *api.Error, also in Response.Error.
 func (s *Service) ExecuteCall(ctx context.Context, call *gateway.Call) (api.Response, error) {
-	response := s.StartCall(ctx, call)()
+	response := s.SubmitSingleCall(ctx, call)()
 	if response.Error != nil {
 		return response, response.Error
 	}
 	return response, nil
 }
 
-// StartCall sets call.Done and submits the call, without any check. If ctx ends before the response, a write's outcome
-// is unknown and the request's byte slices may still be read.
-func (s *Service) StartCall(ctx context.Context, call *gateway.Call) (waitForResponse func() api.Response) {
+// SubmitSingleCall sets call.Done and submits the call, without any check. If ctx ends before the response, a write's
+// outcome is unknown and the request's byte slices may still be read.
+func (s *Service) SubmitSingleCall(ctx context.Context, call *gateway.Call) (waitForResponse func() api.Response) {
 	request, idText := &api.Request{Kind: call.Request.Kind}, call.IDText // The backend writes to call.Request.
 	result, isFromClient := make(chan api.Response, 1), call.Session != nil && !call.IsResubmission
 	call.Done = func(call *gateway.Call) {
