@@ -3,7 +3,6 @@ package metadata
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -124,6 +123,9 @@ func (s *State) addMember(definition *Member) error {
 			return err
 		}
 	}
+	if err := s.CheckNameReuse(definition); err != nil && s.GetClusterVersion() >= api.ClusterVersion5 {
+		return err
+	}
 	s.MembershipVersion++
 	previous := s.clone()
 	member, err := s.insertMember(definition)
@@ -191,9 +193,8 @@ func (s *State) deleteMember(id *MemberIncarnation) error {
 	if member := s.FindIncarnation(*id); member == nil || !s.CanDelete(member) {
 		return errIgnored
 	}
-	s.RemovedNames = maps.Collect(maps.All(s.RemovedNames))
+	s.recordRemoval(s.GetMember(id.Node))
 	s.Departing = s.GetMember(id.Node).Name
-	s.RemovedNames[id.Node] = s.Departing
 	s.Members = slices.DeleteFunc(s.Members, func(m Member) bool { return m.ID == id.Node })
 	s.recordQuorumChange()
 	return nil

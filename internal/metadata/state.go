@@ -28,6 +28,8 @@ type State struct {
 	NextSlot api.NodeID `json:",omitempty"`
 	// RemovedNames holds the name of each slot's last deleted member, for receipts that were in flight.
 	RemovedNames map[api.NodeID]string `json:",omitempty"`
+	// RemovedAddresses holds the PeerAddress of each of RemovedNames that was deleted at cluster version 5 or later.
+	RemovedAddresses map[string]string `json:",omitempty"`
 	// MembershipVersion grows when a member is added, deleted or admitted to the quorum, changes its incarnation,
 	// or stops being Departing. A new incarnation takes this value, so none is ever reused, even in a reused slot.
 	MembershipVersion uint64 `json:"RosterVersion"`

@@ -1,8 +1,6 @@
 package node_test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +8,6 @@ import (
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/node/datadir"
 )
 
 func (n *testNode) getDefinition() client.Node {
@@ -33,69 +30,26 @@ func TestAdditionBelowAMinimumRuleNeedsConfirmation(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// The other nodes still run with a configuration that lists the first c1.
-func TestRemovedNameIsAddedAtAnotherAddress(t *testing.T) {
-	t.Parallel()
-	for _, variant := range []string{"running", "restarted", "restarted after the addition"} {
-		t.Run(variant, func(t *testing.T) { checkAdditionAtAnotherAddress(t, variant) })
-	}
-}
-
-// In the last variant the other nodes, like wiped ones, have never seen the name without a member.
-func checkAdditionAtAnotherAddress(t *testing.T, variant string) {
+// The removed machine could return with its former configuration, and the other nodes may still have its address (F259).
+func TestRemovedNameIsAddedOnlyAtItsFormerAddress(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(configureNodes(t, "a1", "b1", "c1"))
-	connection, added := nodes[0].connectClient(), configureNodes(t, "c1")[0]
+	connection, removed := nodes[0].connectClient(), nodes[2]
 	_, err := connection.RemoveNode(t.Context(), "c1", client.Confirmed)
 	require.NoError(t, err)
-	require.ErrorIs(t, nodes[2].waitForExit(), control.ErrRemoved)
-	if variant == "restarted" {
-		stopNodes(nodes[:2]...)
-		startNodes(nodes[:2]...)
-	}
+	require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
 	require.Eventually(t, func() bool {
-		_, err := connection.AddNode(t.Context(), added.getDefinition())
+		status, err := connection.GetStatus(t.Context())
+		return err == nil && len(status.Nodes) == 2
+	}, testTimeout, pollInterval)
+	_, err = connection.AddNode(t.Context(), configureNodes(t, "c1")[0].getDefinition(), client.Confirmed)
+	require.ErrorContains(t, err, "add this machine under a new name")
+	require.Eventually(t, func() bool {
+		_, err := connection.AddNode(t.Context(), removed.getDefinition())
 		return err == nil
 	}, testTimeout, pollInterval)
-	if variant == "restarted after the addition" {
-		for _, n := range nodes[:2] {
-			stopNodes(n)
-			startNodes(n)
-		}
-	}
-	added.options.Members = []metadata.Member{nodes[0].member, nodes[1].member, added.member}
-	startNodes(added)
-	added.waitForMetric("quorate_ready", 1)
-}
-
-// reuseName removes a stopped node, and adds its name on another machine, which then runs.
-func reuseName(t *testing.T) (removed, added *testNode) {
-	nodes := startCluster(configureNodes(t, "a1", "b1", "c1"))
-	connection, removed, added := nodes[0].connectClient(), nodes[2], configureNodes(t, "c1")[0]
-	stopNodes(removed)
-	require.Eventually(t, func() bool {
-		_, err := connection.RemoveNode(t.Context(), "c1", client.Confirmed)
-		return err == nil
-	}, testTimeout, pollInterval)
-	require.Eventually(t, func() bool {
-		_, err := connection.AddNode(t.Context(), added.getDefinition(), client.Confirmed)
-		return err == nil
-	}, testTimeout, pollInterval)
-	added.options.Members = []metadata.Member{nodes[0].member, nodes[1].member, added.member}
-	startNodes(added)
-	added.waitForMetric("quorate_ready", 1)
-	return removed, added
-}
-
-func TestEmptyRemovedMachineRemembersThatItsNameIsInUse(t *testing.T) {
-	t.Parallel()
-	removed, added := reuseName(t)
-	require.NoError(t, os.RemoveAll(removed.options.DataDirectory))
-	for range 2 {
-		startNodes(removed)
-		require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
-		stopNodes(added)
-	}
+	removed.options.DataDirectory = t.TempDir()
+	startUntilReady(removed)
 }
 
 func TestMovedMemberJoinsEmptyBesideAForeignNodeAtItsFormerAddress(t *testing.T) {
@@ -113,32 +67,4 @@ func TestMovedMemberJoinsEmptyBesideAForeignNodeAtItsFormerAddress(t *testing.T)
 	startCluster([]*testNode{foreign})
 	startNodes(nodes[0], nodes[1], moved)
 	moved.waitForMetric("quorate_ready", 1)
-}
-
-// An expected failure. The member is down at its first start. Correct: the removed machine exits with control.ErrRemoved.
-func TestKnownBugF259EmptyRemovedMachineReplacesTheMemberThatTookItsName(t *testing.T) {
-	t.Parallel()
-	removed, added := reuseName(t)
-	stopNodes(added)
-	require.NoError(t, os.RemoveAll(removed.options.DataDirectory))
-	startNodes(removed)
-	removed.waitForMetric("quorate_ready", 1)
-}
-
-func TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName(t *testing.T) {
-	t.Parallel()
-	removed, added := reuseName(t)
-	startNodes(removed)
-	require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
-	stopNodes(added) // The other nodes now dial the removed machine first.
-	startNodes(removed)
-	require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
-	truncateFiles(t, filepath.Join(datadir.GetControlPath(removed.options.DataDirectory), "*"), 10)
-	for range 2 { // The first start sets the control records aside.
-		startNodes(removed)
-		require.ErrorIs(t, removed.waitForExit(), control.ErrRemoved)
-	}
-	startNodes(added)
-	added.waitForMetric("quorate_ready", 1)
-	require.Less(t, added.getMetric(`quorate_events_total{event="incarnation_started"}`), 1.0)
 }

@@ -1,20 +1,20 @@
 package node
 
 import (
-	"fmt"
+	"cmp"
 	"maps"
+	"slices"
 
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/storage/diskio"
+	"github.com/tervola/quorate/internal/transport"
 )
 
-// A member's replicated address never changes. If the configuration with which this process started has another, either
-// the member has moved, or the file describes a removed node whose name was added again. A node cannot always tell
-// which, so it dials both. See journal/bugs/f185-readded-name-after-wipe.md.
+// A member's replicated addresses never change. If the configuration file has another peer address for a member, the
+// data directories have been moved or copied, and a node cannot tell which. After a copy, the replicated addresses lead
+// to the original cluster, which has the same cluster ID and certificates. So such a node neither dials a replicated
+// address nor passes one on to a router or a client. See journal/bugs/f298-copy-dials-the-original.md.
 
-// getDialAddresses returns the configured addresses of the other nodes, which are dialled first.
+// getDialAddresses returns the configured addresses of the other nodes, which replace the replicated ones.
 func (n *node) getDialAddresses() map[string]string {
 	addresses := map[string]string{}
 	for _, member := range n.options.Members {
@@ -25,81 +25,86 @@ func (n *node) getDialAddresses() map[string]string {
 	return addresses
 }
 
-// getFallbackAddress returns "" unless the configured peer address differs, so that no dial address is bypassed otherwise.
-func (n *node) getFallbackAddress(name, replicatedAddress string) string {
-	configured := metadata.Membership{Members: n.options.Members}.FindMember(name)
-	if configured == nil || name == n.self.Name || configured.PeerAddress == replicatedAddress ||
-		n.options.DialAddresses[name] == replicatedAddress {
-		return ""
-	}
-	return replicatedAddress
+func (n *node) findConfiguredMember(name string) *metadata.Member {
+	return metadata.Membership{Members: n.options.Members}.FindMember(name)
 }
 
-// recordAddress returns the origin's address. It first stores this node's in membership, if the origin has none, or if
-// the name was added again at the configured one.
-func (i *instance) recordAddress(membership *metadata.Membership) (datadir.MemberAddress, error) {
-	n := i.node
-	origin, err := n.directory.ReadOrigin()
-	member, recorded := membership.FindMember(n.self.Name), origin.Address.PeerAddress
-	if err != nil || member == nil || origin.ClusterID == "" || member.PeerAddress == recorded ||
-		(recorded != "" && member.PeerAddress != n.self.PeerAddress) {
-		return origin.Address, err
-	}
-	origin.Address = datadir.MemberAddress{PeerAddress: member.PeerAddress, MembershipVersion: membership.Version}
-	if !i.hasControl && member.PeerAddress != n.self.PeerAddress && i.isMemberRunning(member, membership) {
-		origin.Address = datadir.MemberAddress{PeerAddress: n.self.PeerAddress} // membership is a peer's, and means that one.
-	}
-	if err = n.directory.WriteOrigin(origin); diskio.IsOutOfSpace(err) {
-		err = nil // The next start tries again.
-	}
-	return origin.Address, err
+// isRelocated reports whether the configuration file lists member, but not at its replicated peer address.
+func (n *node) isRelocated(member metadata.Member) bool {
+	configured := n.findConfiguredMember(member.Name)
+	return configured != nil && configured.PeerAddress != member.PeerAddress &&
+		n.options.DialAddresses[member.Name] != member.PeerAddress
 }
 
-// isMemberRunning reports whether a process that has passed its disk check, unlike this one, answers for member, and no
-// node has a later membership that gives the name another address.
-func (i *instance) isMemberRunning(member *metadata.Member, membership *metadata.Membership) (isRunning bool) {
-	addresses, latest := i.node.getDialAddresses(), membership
-	addresses[member.Name] = member.PeerAddress
-	for result := range i.node.newCaller().callNodes(i.ctx, addresses, callRequest{}, probeTimeout) {
-		if result.Membership == nil || result.Membership.ClusterID != membership.ClusterID {
-			continue
-		}
-		isRunning = isRunning || (result.name == member.Name && result.ClusterVersion != 0)
-		if result.Membership.Version > latest.Version {
-			latest = result.Membership
+// locateMembers returns members with the addresses that this node may use. If any member is relocated, those that the
+// configuration file omits have none.
+func (n *node) locateMembers(members []metadata.Member) []metadata.Member {
+	if !slices.ContainsFunc(members, n.isRelocated) {
+		return members
+	}
+	located := slices.Clone(members)
+	for i := range located {
+		member := &located[i]
+		if configured := n.findConfiguredMember(member.Name); configured == nil {
+			member.PeerAddress, member.ClientAddress, member.HTTPAddress = "", "", ""
+		} else if n.isRelocated(*member) {
+			member.PeerAddress = cmp.Or(n.options.DialAddresses[member.Name], configured.PeerAddress)
+			member.ClientAddress, member.HTTPAddress = configured.ClientAddress, configured.HTTPAddress
 		}
 	}
-	current := latest.FindMember(member.Name)
-	return isRunning && current != nil && current.PeerAddress == member.PeerAddress
+	return located
 }
 
-// checkNameReuse returns control.ErrRemoved if membership has given this node's name to another machine. The node would
-// otherwise join in place of that member.
-func (i *instance) checkNameReuse(membership *metadata.Membership) error {
-	self, own := i.node.self, i.address
-	member := membership.FindMember(self.Name)
-	if member == nil || own.PeerAddress == "" || membership.Version <= own.MembershipVersion ||
-		member.PeerAddress == own.PeerAddress || member.PeerAddress == self.PeerAddress {
-		return nil
-	}
-	return fmt.Errorf("%w: node %q has been removed from cluster %s, and its name now belongs to the node at %s; "+
-		"if this machine is to replace that one, stop it and empty this data directory",
-		control.ErrRemoved, member.Name, membership.ClusterID, member.PeerAddress)
-}
-
-func (i *instance) observeMembership(membership metadata.Membership) {
-	if err := i.checkNameReuse(&membership); err != nil {
-		i.fail(err)
-	}
-	i.node.setMembership(membership)
-}
-
-func (n *node) newCaller() caller {
-	c := caller{name: n.self.Name, tls: n.options.TLS.NewConfig(), fallbackAddresses: map[string]string{}}
-	if membership := n.discovery.membership.Load(); membership != nil {
-		for _, member := range membership.Members {
-			c.fallbackAddresses[member.Name] = n.getFallbackAddress(member.Name, member.PeerAddress)
+// listPeers returns the transport's peers. It omits a member without an address, which the transport then dials only
+// after that member has connected and stated one. The other members keep their replicated addresses, which a node of
+// release 0.4.0 states as its own; transport.Config.DialAddresses overrides them.
+func (n *node) listPeers(members []metadata.Member) (peers []transport.Peer) {
+	for i, located := range n.locateMembers(members) {
+		switch {
+		case located.Name == n.self.Name:
+			peers = append(peers, transport.Peer{ID: located.ID, Name: located.Name, Address: located.PeerAddress})
+		case located.PeerAddress != "":
+			peers = append(peers, transport.Peer{ID: located.ID, Name: located.Name, Address: members[i].PeerAddress})
+		default:
+			n.logger.Warn("the configuration file changes the members' addresses, so this node does not dial a member that "+
+				"the file omits; add that member to the file", "member", located.Name)
 		}
 	}
-	return c
+	return peers
 }
+
+// locateState returns state with the result of locateMembers. state may be nil.
+func (n *node) locateState(state *metadata.State) *metadata.State {
+	if state == nil || !slices.ContainsFunc(state.Members, n.isRelocated) {
+		return state
+	}
+	located := *state
+	located.Members = n.locateMembers(state.Members)
+	return &located
+}
+
+// viewLocator applies locateState to a sequence of views. Their receivers compare states by identity, so it converts each
+// state once.
+type viewLocator struct{ lastInput, lastOutput metadata.View }
+
+func (l *viewLocator) locateView(n *node, view metadata.View) metadata.View {
+	output := view
+	output.LatestState = l.lastOutput.LatestState
+	if view.LatestState != l.lastInput.LatestState {
+		output.LatestState = n.locateState(view.LatestState)
+	}
+	switch view.State {
+	case view.LatestState:
+		output.State = output.LatestState
+	case l.lastInput.LatestState:
+		output.State = l.lastOutput.LatestState
+	case l.lastInput.State:
+		output.State = l.lastOutput.State
+	default:
+		output.State = n.locateState(view.State)
+	}
+	l.lastInput, l.lastOutput = view, output
+	return output
+}
+
+func (n *node) newCaller() caller { return caller{name: n.self.Name, tls: n.options.TLS.NewConfig()} }

@@ -112,8 +112,6 @@ type caller struct {
 	tls  *tls.Config
 	// clusterID is empty if a node of any cluster may answer.
 	clusterID string
-	// fallbackAddresses holds the results of getFallbackAddress, by name.
-	fallbackAddresses map[string]string
 }
 
 type callResult struct {
@@ -135,8 +133,7 @@ func (c caller) callNodes(
 			data, err := json.Marshal(request)
 			if err == nil {
 				target := transport.Peer{Name: name, Address: address}
-				data, err = transport.CallWithFallback(ctx, c.tls, c.clusterID, c.name, target,
-					c.fallbackAddresses[name], data)
+				data, err = transport.Call(ctx, c.tls, c.clusterID, c.name, target, data)
 			}
 			if result.err = err; err == nil {
 				result.err = json.Unmarshal(data, &result.callResponse)
@@ -195,7 +192,7 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 	switch {
 	case err != nil:
 		return err
-	case (metadata.Membership{Members: n.options.Members}).FindMember(callerName) == nil:
+	case n.findConfiguredMember(callerName) == nil:
 		return fmt.Errorf("caller %.64q is not a configured node", callerName)
 	case !n.discovery.isEmpty.Load():
 		return control.ErrInitialized

@@ -66,7 +66,7 @@ func (i *instance) reportDivergence() {
 // listPossibleAdditions returns the dial addresses of the configured nodes that state does not list, if images of disks
 // with state could pass their checks although the configured cluster tolerates them.
 func (n *node) listPossibleAdditions(state *metadata.State) map[string]string {
-	additions, removedNames := n.getDialAddresses(), slices.Collect(maps.Values(state.RemovedNames))
+	additions := n.getDialAddresses()
 	var memberCount, newCount, removedCount int
 	for _, member := range state.Members {
 		delete(additions, member.Name)
@@ -80,7 +80,7 @@ func (n *node) listPossibleAdditions(state *metadata.State) map[string]string {
 	for _, configured := range n.options.Members {
 		switch _, isUnlisted := additions[configured.Name]; {
 		case !isUnlisted || !configured.Role.IsVotingReplica():
-		case slices.Contains(removedNames, configured.Name):
+		case state.WasRemoved(configured.Name):
 			removedCount++
 		default:
 			newCount++
@@ -94,26 +94,30 @@ func (n *node) listPossibleAdditions(state *metadata.State) map[string]string {
 	if metadata.ComputeRollbackLimit(memberCount+newCount) == metadata.ComputeRollbackLimit(memberCount) {
 		return nil
 	}
-	maps.DeleteFunc(additions, func(name, _ string) bool { return slices.Contains(removedNames, name) })
+	maps.DeleteFunc(additions, func(name, _ string) bool { return state.WasRemoved(name) })
 	return additions
 }
 
 // findLaterMembership runs before the disk check of a node whose disk has state. It waits until each possible addition
-// has answered, a member of the cluster has passed its own disk check, or a node has a later membership, which it
-// returns. It returns nil otherwise, and if ctx ends.
+// has answered, each majority of the voters has a member that has passed its own disk check and knows no later
+// membership, or a node has a later membership, which it returns. It returns nil otherwise, and if ctx ends.
 func (n *node) findLaterMembership(ctx context.Context, state *metadata.State) *metadata.Membership {
 	defer n.discovery.startWait.Store(nil)
 	awaited := n.listPossibleAdditions(state)
 	logLimiter := rate.Sometimes{Interval: time.Minute}
 	for isDue := len(awaited) > 0; isDue; isDue = len(awaited) > 0 && sleep.For(ctx, probeInterval) {
+		// One running member proves nothing, because it may have missed the addition.
+		unverified := state.GetVoters()
 		for result := range n.probePeers(ctx) {
-			other := result.Membership
+			other, member := result.Membership, state.FindMember(result.name)
 			switch {
 			case other == nil || other.ClusterID != state.ClusterID:
 			case other.Version > state.MembershipVersion:
 				return other
-			case result.ClusterVersion != 0 && state.FindMember(result.name) != nil:
-				return nil
+			case result.ClusterVersion != 0 && member != nil:
+				if unverified = unverified.Without(member.ID); !metadata.ContainsMajority(unverified, state.GetVoters()) {
+					return nil
+				}
 			}
 			if other != nil || result.IsEmpty {
 				delete(awaited, result.name)

@@ -53,11 +53,11 @@ type instance struct {
 	handler     http.Handler
 	// hasControl says that the instance has started from control records, and not as a new incarnation.
 	hasControl bool
-	// address is datadir.Origin.Address.
-	address datadir.MemberAddress
 	// startedEmpty says that it has started without control records, log entries or a lineage.
 	startedEmpty      bool
 	foreignLogLimiter rate.Sometimes
+	// viewLocator belongs to controlLoop.
+	viewLocator viewLocator
 	// view is nil until the disk check has passed.
 	view atomic.Pointer[metadata.View]
 	wait atomic.Pointer[memberWait]
@@ -174,12 +174,6 @@ func (i *instance) createMachines(disk control.Disk, membership *metadata.Member
 	if err != nil {
 		return err
 	}
-	if i.address, err = i.recordAddress(membership); err != nil {
-		return err
-	}
-	if err := i.checkNameReuse(membership); err != nil {
-		return err
-	}
 	if i.controlLoop, err = i.createLoop("control"); err != nil {
 		return err
 	}
@@ -187,7 +181,7 @@ func (i *instance) createMachines(disk control.Disk, membership *metadata.Member
 	config := control.Config{
 		Disk: disk, Name: n.self.Name, Join: membership, Options: n.options.Control,
 		Seed:   rand.Uint64(),
-		OnView: i.publishView, OnMembership: i.observeMembership, OnAwaited: i.publishWait,
+		OnView: i.publishView, OnMembership: n.setMembership, OnAwaited: i.publishWait,
 		ReadCPUTimes:   new(cpuReader).readCPUTimes,
 		OnDiskRejected: func(reason error) { i.fail(fmt.Errorf("%w: %w", errDiskRejected, reason)) },
 	}
@@ -228,6 +222,7 @@ func (i *instance) fail(err error) {
 }
 
 func (i *instance) publishView(view metadata.View) {
+	view = i.viewLocator.locateView(i.node, view)
 	if view.LatestState != i.getState() {
 		view.LatestState.RetainScopeTexts()
 	}

@@ -132,10 +132,6 @@ func (n *node) flushReceived(channel host.Channel) {
 }
 
 func (n *node) setMembership(membership metadata.Membership) {
-	peers := make([]transport.Peer, len(membership.Members))
-	for i, member := range membership.Members {
-		peers[i] = transport.Peer{ID: member.ID, Name: member.Name, Address: member.PeerAddress}
-	}
-	n.transport.SetPeers(membership.ClusterID, peers)
+	n.transport.SetPeers(membership.ClusterID, n.listPeers(membership.Members))
 	n.discovery.membership.Store(&membership)
 }

@@ -22,7 +22,7 @@ type memberWait struct {
 // publishWait runs on the control loop.
 func (i *instance) publishWait(awaited api.NodeSet) {
 	controlNode := i.machines.Control.Node
-	wait := &memberWait{nodes: awaited, state: controlNode.GetLatestState()}
+	wait := &memberWait{nodes: awaited, state: i.node.locateState(controlNode.GetLatestState())}
 	if awaited != 0 {
 		wait.reason = controlNode.GetMembership().DescribeWait(awaited)
 	}

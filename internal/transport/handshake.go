@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -111,10 +110,9 @@ func readHandshake(reader io.Reader, value handshake) error {
 }
 
 type dialer struct {
-	// fallbackAddress may be empty.
-	address, fallbackAddress string
-	tls                      *tls.Config
-	hello                    hello
+	address string
+	tls     *tls.Config
+	hello   hello
 	// onRelease may be nil.
 	onRelease func(name string, release api.Release)
 }
@@ -132,48 +130,7 @@ type outboundConnection struct {
 // close closes the socket without a TLS alert, which could block.
 func (c *outboundConnection) close() { _ = c.socket.Close() }
 
-// dial also tries d.fallbackAddress once d.address has failed, or has not answered for dialInterval.
-func (d *dialer) dial(ctx context.Context) (*outboundConnection, error) {
-	if d.fallbackAddress == "" {
-		return d.dialAddress(ctx, d.address)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var errs [2]error
-	var winner atomic.Pointer[outboundConnection]
-	attemptAddress := func(index int, address string) {
-		var connection *outboundConnection
-		if connection, errs[index] = d.dialAddress(ctx, address); errs[index] != nil {
-			return
-		}
-		if !winner.CompareAndSwap(nil, connection) {
-			connection.close()
-		}
-		cancel()
-	}
-	firstDone := make(chan struct{})
-	go func() {
-		defer close(firstDone)
-		attemptAddress(0, d.address)
-	}()
-	select {
-	case <-firstDone:
-	case <-time.After(dialInterval):
-	}
-	if ctx.Err() == nil {
-		attemptAddress(1, d.fallbackAddress)
-	}
-	<-firstDone
-	if connection := winner.Load(); connection != nil {
-		return connection, nil
-	}
-	if errs[1] != nil {
-		return nil, fmt.Errorf("%w; at %s: %w", errs[0], d.fallbackAddress, errs[1])
-	}
-	return nil, errs[0]
-}
-
-func (d *dialer) dialAddress(ctx context.Context, address string) (_ *outboundConnection, err error) {
+func (d *dialer) dial(ctx context.Context) (_ *outboundConnection, err error) {
 	connection := &outboundConnection{}
 	options := dial.Options{WrapSocket: func(socket *net.TCPConn) net.Conn {
 		connection.socket = socket
@@ -184,7 +141,7 @@ func (d *dialer) dialAddress(ctx context.Context, address string) (_ *outboundCo
 		options.TLS = newPeerTLSConfig(d.tls)
 		options.TLS.ServerName = d.hello.To
 	}
-	connection.stream, err = dial.Open(ctx, address, options, func(stream net.Conn) (err error) {
+	connection.stream, err = dial.Open(ctx, d.address, options, func(stream net.Conn) (err error) {
 		start := time.Now()
 		connection.reply, err = d.exchangeHello(stream)
 		connection.roundTrip = time.Since(start)
@@ -227,19 +184,12 @@ func newPeerTLSConfig(identity *tls.Config) *tls.Config {
 }
 
 // Call sends one non-empty request from the node named caller to target's Config.HandleCall, and returns
-// the response. It needs no cluster ID, so it also serves nodes that have none. identity is as Config.TLS.
-func Call(ctx context.Context, identity *tls.Config, caller string, target Peer, request []byte) ([]byte, error) {
-	return CallWithFallback(ctx, identity, "", caller, target, "", request)
-}
-
-// CallWithFallback is Call that also tries fallbackAddress, unless that is empty. If both addresses reach target, it may
-// receive request twice. Unless clusterID is empty, a node of another cluster refuses the call.
-func CallWithFallback(
-	ctx context.Context, identity *tls.Config, clusterID, caller string, target Peer, fallbackAddress string,
-	request []byte,
+// the response. Unless clusterID is empty, a node of another cluster refuses the call. identity is as Config.TLS.
+func Call(
+	ctx context.Context, identity *tls.Config, clusterID, caller string, target Peer, request []byte,
 ) ([]byte, error) {
 	d := dialer{
-		address: target.Address, fallbackAddress: fallbackAddress, tls: identity,
+		address: target.Address, tls: identity,
 		hello: hello{ClusterID: clusterID, From: Peer{Name: caller}, To: target.Name, Request: request},
 	}
 	connection, err := d.dial(ctx)

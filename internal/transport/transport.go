@@ -39,9 +39,7 @@ type Config struct {
 	Settings string
 	// DialAddresses overrides the addresses of peers, by name.
 	DialAddresses map[string]string
-	// GetFallbackAddress, if set, takes a Peer's Name and Address, and returns a second address to dial, or "".
-	GetFallbackAddress func(name, address string) string
-	Receive            Receiver
+	Receive       Receiver
 	// FlushReceived, if set, follows one or more calls of Receive, before their goroutine waits for more input.
 	FlushReceived func(channel host.Channel)
 	// OnProgress, if set, is called about every progressInterval while the bytes of one message keep arriving.
@@ -151,13 +149,18 @@ func (t *Transport) getDialAddress(peer Peer) string {
 	return cmp.Or(t.config.DialAddresses[peer.Name], peer.Address)
 }
 
-// admitPeer records peer unless its ID belongs to another node. The caller holds t.mutex.
+// admitPeer records peer unless its ID belongs to another node, or it states another address than this node knows for it.
+// A copy of a member's data directory differs from the member in nothing else. The caller holds t.mutex.
 func (t *Transport) admitPeer(peer Peer) error {
-	known, found := t.peers[peer.ID]
-	if !found {
+	switch known, isKnown := t.peers[peer.ID]; {
+	case !isKnown:
 		t.peers[peer.ID] = peer
-	} else if known.Name != peer.Name {
+	case known.Name != peer.Name:
 		return fmt.Errorf("node ID %d belongs to %q, not to %.64q", peer.ID, known.Name, peer.Name)
+	case peer.Address != known.Address && peer.Address != t.getDialAddress(known):
+		return fmt.Errorf("node %q has the address %.300q, but node %q knows it at %q: either it runs from a copy of the "+
+			"data directory, or the two configuration files differ", peer.Name, peer.Address, t.config.Name,
+			t.getDialAddress(known))
 	}
 	return nil
 }
@@ -190,9 +193,6 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 			address: t.getDialAddress(peer), tls: t.config.TLS, onRelease: t.config.OnRelease,
 			hello: hello{ClusterID: t.clusterID, Settings: t.config.Settings, From: t.self, To: peer.Name, Channel: channel},
 		},
-	}
-	if t.config.GetFallbackAddress != nil {
-		l.dialer.fallbackAddress = t.config.GetFallbackAddress(peer.Name, peer.Address)
 	}
 	l.ctx, l.cancel = context.WithCancel(t.ctx)
 	if to == t.self.ID {

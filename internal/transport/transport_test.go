@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"testing"
 	"time"
 
@@ -178,10 +177,10 @@ func TestHandshakeRefusals(t *testing.T) {
 
 func TestCallNeedsNoCluster(t *testing.T) {
 	b := startNode(t, Peer{Name: "b"}, Config{})
-	response, err := Call(t.Context(), nil, "a", b.peer, []byte("probe"))
+	response, err := Call(t.Context(), nil, "", "a", b.peer, []byte("probe"))
 	require.NoError(t, err)
 	require.Equal(t, "a:probe", string(response))
-	_, err = Call(t.Context(), nil, "a", Peer{Name: "c", Address: b.peer.Address}, []byte("probe"))
+	_, err = Call(t.Context(), nil, "", "a", Peer{Name: "c", Address: b.peer.Address}, []byte("probe"))
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorContains(t, err, `belongs to node "b"`)
 }
@@ -236,25 +235,19 @@ func BenchmarkRoundTrip(b *testing.B) {
 	}
 }
 
-func TestFallbackAddressServesIfTheFirstIsClosedSilentOrOfAnotherNode(t *testing.T) {
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer func() { require.NoError(t, silent.Close()) }()
-	other := startNode(t, Peer{ID: 2, Name: "c"}, Config{})
-	stopped := startNode(t, Peer{ID: 3, Name: "d"}, Config{})
-	stopped.Close()
-	for _, address := range []string{stopped.peer.Address, silent.Addr().String(), other.peer.Address} {
-		b := startNode(t, Peer{ID: 1, Name: "b"}, Config{})
-		a := startNode(t, Peer{ID: 0, Name: "a"}, Config{
-			DialAddresses:      map[string]string{"b": address},
-			GetFallbackAddress: func(_, replicatedAddress string) string { return replicatedAddress },
-		})
-		joinNodes(a, b)
-		a.Send(b.peer.ID, host.ChannelControl, []byte("message"))
-		require.Equal(t, "message", string(b.receiveMessage(t).payload))
-		response, err := CallWithFallback(t.Context(), nil, "", "a", Peer{Name: "b", Address: address}, b.peer.Address,
-			[]byte("?"))
-		require.NoError(t, err)
-		require.Equal(t, "a:?", string(response))
+func TestLinkMustStateAnAddressAtWhichTheReceiverKnowsItsSender(t *testing.T) {
+	const configured, other = "127.0.0.1:1", "127.0.0.1:2"
+	a, b := startPair(t, Config{}, Config{DialAddresses: map[string]string{"a": configured}})
+	for address, isAdmitted := range map[string]bool{a.peer.Address: true, configured: true, other: false} {
+		from := a.peer
+		from.Address = address
+		d := dialer{address: b.peer.Address, hello: hello{ClusterID: "cluster", From: from, To: "b"}}
+		connection, err := d.dial(t.Context())
+		if isAdmitted {
+			require.NoError(t, err)
+			connection.close()
+		} else {
+			require.ErrorContains(t, err, "copy")
+		}
 	}
 }

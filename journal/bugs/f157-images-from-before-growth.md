@@ -26,6 +26,6 @@ A node does not answer an unknown member before it has that member's membership.
 
 **Tests.** `TestImagesOfAnEarlierClusterAwaitTheAddedNodes` in `internal/node`, and `TestImagesOfAnEarlierClusterAreRefutedAfterTheyHaveLed` in `internal/control`.
 
-**Still open.** With their old configuration files the images serve until a member reaches them, for the reason given under F2. From reading, the same holds if an earlier member that missed the growth has kept running and ends their wait.
+**Still open.** With their old configuration files the images serve until a member reaches them, for the reason given under F2. An earlier member that had missed the growth and kept running also ended their wait, until [F335](f335-outdated-member-ends-the-wait.md).
 Images from during the addition of a fifth data node were not covered either, until [F296](f296-images-from-an-addition.md).
 That is a limit of the fault model, which `TestFaultModelImagesOfAnEarlierClusterLeadUntilAMemberReachesThem` in `internal/control` asserts.

@@ -14,3 +14,5 @@ Observing the removals in a wiped node's first state was rejected: it would not 
 Links check the cluster ID there, and since [F220](f220-probe-of-another-cluster.md) so do calls.
 
 **Tests.** `TestRemovedNameIsAddedAtAnotherAddress` in `internal/node`, and `TestFallbackAddressServesIfTheFirstIsClosedSilentOrOfAnotherNode` in `internal/transport`.
+
+[F259](f259-removed-machine-without-an-address.md) has since forbidden the reuse of a name at another address, which has replaced this fix and its tests.

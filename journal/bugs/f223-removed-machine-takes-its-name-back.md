@@ -20,3 +20,5 @@ The first fix asked the peers before a repair instead, which left [F250](f250-da
 **Cost.** One write of the origin at the first start of this release. 0.3.0 ignores the field.
 
 **Test.** `TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName` in `internal/node`.
+
+[F259](f259-removed-machine-without-an-address.md) has since forbidden the reuse of a name at another address, which has replaced this fix and its tests.

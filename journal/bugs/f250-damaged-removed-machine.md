@@ -11,3 +11,5 @@
 **Cost.** See F223.
 
 **Test.** `TestRemovedMachineDoesNotReplaceTheMemberThatTookItsName` in `internal/node`.
+
+[F259](f259-removed-machine-without-an-address.md) has since forbidden the reuse of a name at another address, which has replaced this fix and its tests.

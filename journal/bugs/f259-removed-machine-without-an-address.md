@@ -1,6 +1,4 @@
-# F259: a removed machine without a recorded address displaces the member that took its name
-
-**Partly fixed.**
+# F259: a removed machine without a recorded address displaced the member that took its name
 
 **Found by** a model-written test of the fix for [F250](f250-damaged-removed-machine.md), on real processes.
 
@@ -8,11 +6,19 @@
 
 **Cause.** It has the same files as a member whose address was changed in the configuration, and whose disk was then replaced. It records the other machine's address as its own.
 
-**Fix.** Such a node first calls the replicated address. If a member that has passed its disk check answers there, the node records its own address, and exits as removed at this and every later start.
+**First fix.** Such a node first called the replicated address, and exited as removed if a member answered there. That took up to 1 s, caused [F263](f263-empty-member-exits-as-removed.md), and failed if the member was unreachable at that start.
+Refusing every such node was rejected, because a member whose file has another address could then no longer return with an empty disk.
 
-**Cost.** Up to 1 s at a start without control records, if the configured address is not the replicated one.
+**Fix.** Seven bugs (F108, F162, F185, F223, F250, F259, F263) and then [F298](f298-copy-dials-the-original.md) had one source: a name with two addresses, of which a node cannot tell the current one. The manual already prescribed a new name for a new address.
+So `node add` now refuses a removed name at another peer address, which the control state records from cluster version 5 on. A name that was removed earlier has no recorded address, and is refused at any.
 
-**Test.** `TestEmptyRemovedMachineRemembersThatItsNameIsInUse` in `internal/node`.
+That replaces the second address of each dial, the address in a data directory's origin, and the calls and checks that compared it. If an earlier release has reused a name, the nodes refuse the removed machine's links, because it states an address at which they do not know that member.
 
-**Still open.** The member may be unreachable at that first start. Refusing every such node would end the bug, but a member whose file has another address could then no longer return with an empty disk, as it can in 0.3.0.
-The expected failure is `TestKnownBugF259…` in `internal/node`.
+| Rejected option | Against |
+|---|---|
+| Keep the reuse, and override a configured address that equals the removed one | Each membership would carry the removed addresses, and the removed machine would still need a check of its own |
+| Refuse every removed name | It needs no state, but a node that was removed by mistake could not return under its name |
+
+**Cost.** A replacement at another address needs a new name. If an earlier release has reused one, each node's file must have the new address before the upgrade.
+
+**Test.** `TestRemovedNameIsAddedOnlyAtItsFormerAddress` in `internal/node`, and `TestRemovedNameNeedsItsRecordedAddress` in `internal/metadata`.

@@ -12,3 +12,5 @@
 
 **Tests.** `TestMovedMemberJoinsEmptyBesideAForeignNodeAtItsFormerAddress` in `internal/node` covers the comparison, with a node of this release. `TestReaddedNameJoinsAfterItHasHeardAnOutdatedPeerFirst` covers the second case.
 The first two cases also passed on real processes, once and twice.
+
+[F259](f259-removed-machine-without-an-address.md) has since forbidden the reuse of a name at another address, which has replaced this fix and its tests.

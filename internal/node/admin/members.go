@@ -26,6 +26,10 @@ func (c *call) addNode(node api.NodeAddition) (api.CatalogChange, error) {
 	if err := metadata.CheckLetterCase(c.GetState().Members, []metadata.Member{member}); err != nil {
 		return api.CatalogChange{}, err
 	}
+	// The command has this check only from cluster version 5 on.
+	if err := c.GetState().CheckNameReuse(&member); err != nil {
+		return api.CatalogChange{}, err
+	}
 	return c.commitUnlessOutage(node.Name, metadata.Command{AddMember: &member}, node.Confirm)
 }
 

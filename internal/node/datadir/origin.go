@@ -30,16 +30,8 @@ type Origin struct {
 	// Generation changes whenever a repair finds that the log is not whole. A log directory has a copy of the Origin,
 	// so an image of one disk from before that repair cannot vouch for the other.
 	Generation uint64 `json:",omitempty"`
-	// Address tells this node from a later member of the same name.
-	Address MemberAddress `json:",omitzero"`
 	// HasOtherLog says that the two copies differ in their Generation.
 	HasOtherLog bool `json:"-"`
-}
-
-// MemberAddress is a member's replicated peer address in one version of the membership.
-type MemberAddress struct {
-	PeerAddress       string
-	MembershipVersion uint64
 }
 
 func getOriginPath(root string) string { return filepath.Join(root, currentName, originName) }

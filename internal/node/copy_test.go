@@ -1,0 +1,120 @@
+package node_test
+
+import (
+	"net"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// copyCluster stops originals, and returns stopped nodes at other addresses with copies of their data directories.
+func copyCluster(originals []*testNode) []*testNode {
+	var names []string
+	for _, n := range originals {
+		names = append(names, n.member.Name)
+	}
+	t := originals[0].t
+	stopNodes(originals...)
+	copies := configureNodes(t, names...)
+	for i, n := range copies {
+		require.NoError(t, os.CopyFS(n.options.DataDirectory, os.DirFS(originals[i].options.DataDirectory)))
+	}
+	return copies
+}
+
+func startUntilReady(nodes ...*testNode) {
+	startNodes(nodes...)
+	for _, n := range nodes {
+		n.waitForMetric("quorate_ready", 1)
+	}
+}
+
+// countConnections listens at the peer addresses of the stopped nodes.
+func countConnections(nodes []*testNode) *atomic.Int64 {
+	t, count := nodes[0].t, new(atomic.Int64)
+	for _, n := range nodes {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", n.member.PeerAddress)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				count.Add(1)
+				_ = connection.Close()
+			}
+		}()
+	}
+	return count
+}
+
+func TestCopyNeitherDialsNorNamesAnAddressOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	for name, listsWitness := range map[string]bool{"stopped witness": true, "omitted witness": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			originals := startCluster(configureNodes(t, "a1", "b1", "c1", "w1"))
+			copies := copyCluster(originals)
+			connectionCount, dataNodes := countConnections(originals), copies[:3]
+			expected := []string{}
+			for _, n := range dataNodes {
+				if !listsWitness {
+					n.options.Members = n.options.Members[:len(dataNodes)]
+				}
+				expected = append(expected, n.member.ClientAddress)
+			}
+			startUntilReady(dataNodes...)
+			stopNodes(copies[2])
+			require.NoError(t, os.RemoveAll(copies[2].options.DataDirectory))
+			startNodes(copies[3], copies[2]) // The witness is needed to admit the empty node.
+			copies[2].waitForMetric("quorate_ready", 1)
+
+			status, err := copies[0].connectClient().GetStatus(t.Context())
+			require.NoError(t, err)
+			for i, address := range expected {
+				require.Equal(t, address, status.Nodes[i].ClientAddress)
+			}
+			require.NotEqual(t, originals[3].member.HTTPAddress, status.Nodes[3].HTTPAddress)
+			require.Zero(t, connectionCount.Load())
+		})
+	}
+}
+
+// The configuration of the copy still has the original's address for c1. The copy's processes start later, so their stamps
+// would refute the original's disks.
+func TestOriginalRefusesTheLinksOfACopy(t *testing.T) {
+	t.Parallel()
+	originals := startCluster(configureNodes(t, "a1", "b1", "c1"))
+	copies := copyCluster(originals)
+	startUntilReady(originals...)
+	startUntilReady(copies...)
+	stopNodes(copies...)
+	for _, n := range copies[:2] {
+		n.options.Members = []metadata.Member{copies[0].member, copies[1].member, originals[2].member}
+	}
+	startNodes(copies[:2]...)
+	for _, n := range copies[:2] {
+		n.waitForMetric(`quorate_peer_dropped_messages_total{channel="control"}`, 20)
+	}
+	for _, n := range originals {
+		n.requireSuccess("PUT", "bookings", "k", "v", "SCOPE", "all")
+		require.Less(t, n.getMetric(`quorate_events_total{event="disk_rejected"}`), 1.0)
+	}
+}
+
+// The running nodes have no entry for d1 in their configuration, which relocates all of them.
+func TestMovedClusterAddsAMemberWithoutARestart(t *testing.T) {
+	t.Parallel()
+	nodes := copyCluster(startCluster(configureNodes(t, "a1", "b1", "c1")))
+	startUntilReady(nodes...)
+	added, connection := configureNodes(t, "d1")[0], nodes[0].connectClient()
+	_, err := connection.AddNode(t.Context(), added.getDefinition(), client.Confirmed)
+	require.NoError(t, err)
+	added.options.Members = append(added.options.Members, nodes[0].options.Members...)
+	startUntilReady(added)
+	added.waitUntilAllConfirm()
+	added.requireSuccess("PUT", "bookings", "k", "v", "SCOPE", "all")
+}
