@@ -110,7 +110,7 @@ func (p *proposer) advanceCommand(c *pendingCommand) (isFinished bool, err error
 	result := p.latest.FindResult(p.self)
 	if c.sequence != 0 && result != nil && result.ID == (metadata.CommandID{Run: p.run, Sequence: c.sequence}) {
 		c.sequence = 0
-		if result.Error == "" {
+		if result.Error == "" || p.hasDeletedTarget(c) {
 			c.version = p.latest.State.Version
 			c.committedAt = p.now
 			p.sendAt = 0
@@ -141,6 +141,13 @@ func (p *proposer) advanceCommand(c *pendingCommand) (isFinished bool, err error
 		})
 	}
 	return false, nil
+}
+
+// hasDeletedTarget reports whether c bars a member that has been deleted since the call. The waiver lets a pending
+// deletion commit first, which achieves all that the BarMember would.
+func (p *proposer) hasDeletedTarget(c *pendingCommand) bool {
+	name := c.command.BarMember
+	return name != "" && p.latest.State.FindMember(name) == nil && p.latest.State.WasRemoved(name)
 }
 
 // checkStateSize refuses a command that enlarges the catalog beyond maxStateBytes. The limits on counts and lengths do

@@ -237,6 +237,7 @@ var mutations = []mutation{
 	disableCondition("check_includes_pending_membership", "control/answer.go", "p.ChangesVoters()"),
 	disableCondition("few_voters_await_learners", "control/solevoter.go", "m.Learner"),
 	{"check_counts_added_member", "metadata/coverage.go", "s.getRollbackLimitOf(func(*Member) bool { return true })", "s.GetRollbackLimit()"},
+	disableCondition("deleted_member_counts_as_barred", "control/proposer.go", "p.hasDeletedTarget(c)"),
 	forceCondition("run_is_recorded", "control/diskcheck.go", "answer.RecordedRun == c.run"),
 	forceCondition("restart_adopts_term", "control/rollback.go", "term == 0"),
 	forceCondition("restart_adopts_log", "control/rollback.go", "!last.isBefore(a.Last)"),

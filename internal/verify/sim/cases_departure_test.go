@@ -104,3 +104,17 @@ func TestSeedInWhichADepartingMemberHasNoControlRecords(t *testing.T) {
 	require.Nil(t, result.Failure)
 	require.True(t, result.IsFullyChecked)
 }
+
+// The waiver ends the wait. The deletion then commits before the BarMember, which finds no such member (F290).
+func TestDeclarationOfDepartingMemberSucceeds(t *testing.T) {
+	s := newScenario(t, topology{1, 5, false})
+	removed := s.crashAllDuringDeletion()
+	var results []error
+	s.proposeOn(s.findWaiter(removed), metadata.Command{DeclareLost: removed.name}, func(err error) {
+		results = append(results, err)
+	})
+	s.requireCondition(func() bool { return len(results) > 0 })
+	require.NoError(t, results[0])
+	s.waitForLeader(2)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+}
