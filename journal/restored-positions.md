@@ -25,4 +25,4 @@ a node that lags, so it keeps its earlier answers.
 
 The history checker indexed a slice by epoch, and silently skipped epochs above 2²⁰. It now uses a map. Nothing else assumed small epochs.
 
-A copy of the data directories made with `cp` is not a restore. `init` [draws its first epoch](bugs/f40-new-clusters-share-positions.md) in the same way.
+A copy of the data directories made with `cp` is not a restore. `init` [draws its first epoch](bugs/f40-new-clusters-share-positions.md) in the same way, and a cluster skips epochs after a restart of all its nodes, which changes how the distance is measured.

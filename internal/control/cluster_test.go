@@ -109,6 +109,7 @@ func startClusterWith(t testing.TB, names string, seed uint64, options Options) 
 }
 
 func startClusterFrom(t testing.TB, state *metadata.State, names string, seed uint64, options Options) *testCluster {
+	options.KeepsEpochsConsecutive = true
 	state.NextSlot = api.MaxMembers // The slots wrap around at once, so added members reuse some.
 	c := &testCluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, state: state, membership: state.GetMembership(),

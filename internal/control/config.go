@@ -81,6 +81,9 @@ type Options struct {
 	HandsOverWhenSlow bool
 	// PreferredGroup, unless empty, is the group to which leadership returns.
 	PreferredGroup string
+	// KeepsEpochsConsecutive disables the skip of epochs after a restart, so copies of the cluster share their positions.
+	// Only scripted simulations set it, which name epochs by number. See journal/bugs/f40-new-clusters-share-positions.md.
+	KeepsEpochsConsecutive bool
 }
 
 // WithDefaults returns the options with a default in each zero field.
@@ -100,6 +103,8 @@ func (o Options) WithDefaults() Options {
 		ProposalTimeout:   cmp.Or(o.ProposalTimeout, 5*time.Second),
 		HandsOverWhenSlow: o.HandsOverWhenSlow,
 		PreferredGroup:    o.PreferredGroup,
+
+		KeepsEpochsConsecutive: o.KeepsEpochsConsecutive,
 	}
 }
 

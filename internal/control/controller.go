@@ -32,6 +32,10 @@ type controller struct {
 	network   *network
 	group     *raftGroup
 
+	// skip is this process's latest SkipEpochs, and hasSkipped says that one has been applied.
+	skip       metadata.SkipEpochs
+	hasSkipped bool
+
 	controllerTerm
 }
 
@@ -99,10 +103,10 @@ func (c *controller) advance(leaderHeardAt host.Time) {
 		c.failoverAt = 0
 		c.membershipAt = 0
 	}
-	if state.Leader == api.NoNode {
-		c.finishFailover(state)
-	} else {
+	if state.Leader != api.NoNode {
 		c.startFailover(state)
+	} else if !c.skipEpochsIfNeeded(state, leaderHeardAt != 0) {
+		c.finishFailover(state)
 	}
 	for i := range state.Members {
 		if member := &state.Members[i]; !member.CaughtUp || member.Leaving {

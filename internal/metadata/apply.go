@@ -22,6 +22,7 @@ type Proposal struct {
 	Operator      *OperatorCommand   `json:",omitempty"`
 	Leader        *LeaderCommand     `json:",omitempty"`
 	BeginEpoch    *BeginEpoch        `json:",omitempty"`
+	SkipEpochs    *SkipEpochs        `json:",omitempty"`
 	SetLeader     *SetLeader         `json:",omitempty"`
 	ConfirmQuorum *ConfirmQuorum     `json:",omitempty"`
 	Join          *JoinRequest       `json:",omitempty"`
@@ -137,6 +138,8 @@ func (s *State) applyProposal(p *Proposal) error {
 		return s.applyLeaderCommand(p.Leader)
 	case p.BeginEpoch != nil:
 		return s.beginEpoch(p.BeginEpoch)
+	case p.SkipEpochs != nil:
+		return s.skipEpochs(p.SkipEpochs)
 	case p.SetLeader != nil:
 		return s.setLeader(p.SetLeader)
 	case p.ConfirmQuorum != nil:

@@ -14,7 +14,7 @@ import (
 // Two clusters that begin n epochs each then share one with a
 // probability of 2n/restoredEpochRange, whatever their clocks say. See journal/restored-positions.md.
 const (
-	// foreignEpochDistance exceeds the number of epochs by which a node can lag its own cluster.
+	// foreignEpochDistance exceeds the number of elections that a cluster ever has.
 	foreignEpochDistance = 10_000_000
 	restoredEpochRange   = 1_000_000_000_000
 	// maxExactEpoch is the highest integer that JavaScript and Prometheus represent exactly.
@@ -24,25 +24,38 @@ const (
 // DrawRestoredEpoch returns the epoch at which to continue a cluster whose last known epoch is lastEpoch.
 func DrawRestoredEpoch(lastEpoch uint64) uint64 {
 	first := lastEpoch + 2*foreignEpochDistance
-	// The range shrinks only after some 16,000 successive restores.
-	headroom := maxExactEpoch - min(first, maxExactEpoch)
-	return first + rand.Uint64N(min(restoredEpochRange, headroom/1000+1))
+	return first + rand.Uint64N(limitEpochRange(first, restoredEpochRange))
 }
 
-// IsForeign reports whether position is of another cluster: the original after the backup that this cluster
-// was restored from, or another restore. A position of this cluster's own lost writes is not foreign, nor is one
-// of epoch 0, which precedes every log.
+// limitEpochRange returns the size of the range of a random step from epoch. That is less than size only near
+// maxExactEpoch: after some 16,000 successive restores, or 1.8 million restarts.
+func limitEpochRange(epoch, size uint64) uint64 {
+	headroom := maxExactEpoch - min(epoch, maxExactEpoch)
+	return min(size, headroom/1000+1)
+}
+
+// precedesCluster reports whether epoch is before the one at which this cluster was formed or restored.
+func (s *State) precedesCluster(epoch uint64) bool {
+	return epoch+foreignEpochDistance < s.Epoch-s.SkippedEpochCount
+}
+
+// IsForeign reports whether position is evidently of another cluster: the original after the backup that this cluster
+// was restored from, another restore, or a copy. A position of this cluster's own lost writes is not foreign, nor is one
+// of epoch 0, which precedes every log. For a position after s.Epoch the result holds only if no later epoch has begun,
+// because that may have followed a SkipEpochs.
 func (s *State) IsForeign(position api.Position) bool {
-	distance := max(position.Epoch, s.Epoch) - min(position.Epoch, s.Epoch)
-	return position.Epoch != 0 && distance > foreignEpochDistance && !s.History.Contains(position)
+	isDistant := s.precedesCluster(position.Epoch) || position.Epoch > s.Epoch+foreignEpochDistance
+	return position.Epoch != 0 && isDistant && !s.History.Contains(position)
 }
 
 // ListUnexaminedEpochs returns the epochs at which release 0.2.0 restored a backup. Their suspended writes are lost,
 // but in no loss record.
 func (s *State) ListUnexaminedEpochs() (epochs []uint64) {
 	for i := 1; i < len(s.History); i++ {
-		epoch := s.History[i-1].Epoch
-		if epoch > s.ExaminedEpoch && s.History[i].Epoch-epoch > foreignEpochDistance {
+		epoch, next := s.History[i-1].Epoch, s.History[i].Epoch
+		// A later gap may be a SkipEpochs, and release 0.2.0 cannot have caused it.
+		precedesVersion4 := s.GetClusterVersion() < api.ClusterVersion4 || next <= s.UpgradeEpoch
+		if precedesVersion4 && epoch > s.ExaminedEpoch && next-epoch > foreignEpochDistance {
 			epochs = append(epochs, epoch)
 		}
 	}
@@ -52,8 +65,8 @@ func (s *State) ListUnexaminedEpochs() (epochs []uint64) {
 // MayBeLost reports whether a restore may have left out the write at position, although the History contains it. It has
 // done so if the store shows the entry as skipped, and has no copy of it.
 func (s *State) MayBeLost(position api.Position) bool {
-	precedesRestore := position.Epoch+foreignEpochDistance < s.Epoch
-	return precedesRestore && (s.IsLost(position) || slices.Contains(s.ListUnexaminedEpochs(), position.Epoch))
+	return s.precedesCluster(position.Epoch) &&
+		(s.IsLost(position) || slices.Contains(s.ListUnexaminedEpochs(), position.Epoch))
 }
 
 // Each run is an element of the reply to LOSSES, which repeats the record's tables. These limits bound a LossPage, and

@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -117,4 +119,26 @@ func TestMovedClusterAddsAMemberWithoutARestart(t *testing.T) {
 	startUntilReady(added)
 	added.waitUntilAllConfirm()
 	added.requireSuccess("PUT", "bookings", "k", "v", "SCOPE", "all")
+}
+
+// Each cluster writes at least as far as the other, so only the epochs can tell their positions apart (F40).
+func TestCopiedClusterConfirmsNoPositionOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][]string{{"a1"}, {"a1", "b1", "c1"}} {
+		t.Run(fmt.Sprint(len(names), " nodes"), func(t *testing.T) {
+			t.Parallel()
+			originals := startCluster(configureNodes(t, names...))
+			shared := originals[0].writeRows(0, 1, "all")
+			copies := copyCluster(originals)
+			startUntilReady(slices.Concat(originals, copies)...)
+			clusters := []*testNode{originals[0], copies[0]}
+			positions := []string{clusters[0].writeRows(0, 1, "majority"), clusters[1].writeRows(0, 1, "majority")}
+			for i, n := range clusters {
+				n.writeRows(0, 20, "majority")
+				n.requireSuccess("AWAIT", shared)
+				n.requireSuccess("AWAIT", positions[i])
+				require.Regexp(t, "^(LOST|ERR no write has position) ", n.runCommand("AWAIT", positions[1-i]).GetText())
+			}
+		})
+	}
 }

@@ -16,7 +16,7 @@ func (s *Sequencer) resolvePosition(r *prefetchedRequest) (uint64, *api.Error) {
 	position := r.Position
 	switch {
 	case position.Epoch != 0 && r.mergedIndex == 0 && s.state.IsForeign(position):
-		return 0, api.Errorf(api.CodeLost, "position %v is not in this cluster's history: a restore separates them",
+		return 0, api.Errorf(api.CodeLost, "position %v is not in this cluster's history: a restore or a copy separates them",
 			position)
 	case position.Epoch == 0 || position.Index == 0 || position.Epoch > s.state.Epoch ||
 		(position.Epoch == s.state.Epoch &&

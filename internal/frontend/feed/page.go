@@ -50,8 +50,8 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 	}
 	if next := r.page.Next; !state.History.Contains(next) {
 		isAhead := len(state.History) == 0 || next.Epoch > state.History[len(state.History)-1].Epoch
-		if isAhead && !state.IsForeign(next) {
-			return nil // The node has yet to learn of that epoch.
+		if isAhead {
+			return r.checkNotForeign(ctx, state, next) // Otherwise the node has yet to learn of that epoch.
 		}
 		return newHistoryError(next)
 	}

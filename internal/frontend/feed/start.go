@@ -34,19 +34,38 @@ func (f *Feed) findStart(ctx context.Context, request *api.ChangesRequest) (api.
 	}
 }
 
-// findPresentPosition returns an applied position that follows every write that was acknowledged before the call, and
-// precedes every write that is sent after it. The node's applied position alone may precede the former.
-func (f *Feed) findPresentPosition(ctx context.Context) (api.Position, error) {
+// fetchLeaderPosition returns the end of the log of a leader whose epoch had no successor at the call.
+func (f *Feed) fetchLeaderPosition(ctx context.Context) (api.Position, error) {
 	// A deposed leader whose clocks have stopped still answers KindPosition, but not this. The gateway never returns to
 	// an earlier epoch, so the position is from the confirmed leader or a successor.
 	if _, err := f.cluster.Execute(ctx, &api.Request{Kind: api.KindStateVersion}); err != nil {
 		return api.Position{}, err
 	}
 	response, err := f.cluster.Execute(ctx, &api.Request{Kind: api.KindPosition})
+	return response.Version, err
+}
+
+// checkNotForeign returns an error if position belongs to another cluster. If its epoch is after that of state, only the
+// leader can tell, because this node may have missed a metadata.SkipEpochs.
+func (f *Feed) checkNotForeign(ctx context.Context, state *metadata.State, position api.Position) error {
+	if !state.IsForeign(position) {
+		return nil
+	}
+	if position.Epoch > state.Epoch {
+		if leaderPosition, err := f.fetchLeaderPosition(ctx); err != nil || position.Epoch <= leaderPosition.Epoch {
+			return err
+		}
+	}
+	return newHistoryError(position)
+}
+
+// findPresentPosition returns an applied position that follows every write that was acknowledged before the call, and
+// precedes every write that is sent after it. The node's applied position alone may precede the former.
+func (f *Feed) findPresentPosition(ctx context.Context) (api.Position, error) {
+	position, err := f.fetchLeaderPosition(ctx)
 	if err != nil {
 		return api.Position{}, err
 	}
-	position := response.Version
 	history, err := f.waitUntilApplied(ctx, position, lagTimeout)
 	if err != nil {
 		return api.Position{}, err
@@ -84,8 +103,8 @@ func (f *Feed) advanceConsumer(ctx context.Context, request *api.ChangesRequest)
 	if err := checkTable(state, request.Table); err != nil {
 		return api.Position{}, err
 	}
-	if state.IsForeign(request.After) {
-		return api.Position{}, newHistoryError(request.After)
+	if err := f.checkNotForeign(ctx, state, request.After); err != nil {
+		return api.Position{}, err
 	}
 	// Only an applied position is saved, because no failover can remove that from the history.
 	history, err := f.waitUntilApplied(ctx, request.After, applyTimeout)

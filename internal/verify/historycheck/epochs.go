@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // epochSpan says what the receipts of one epoch prove about it.
@@ -68,10 +70,24 @@ func (s epochSpans) findEpochRange(start, end time.Duration) (first, last uint64
 
 // mayHaveLed reports whether node can be the leader of an epoch in [first, last].
 func (s epochSpans) mayHaveLed(node uint8, first, last uint64) bool {
-	for epoch := first; epoch <= last; epoch++ {
+	for epoch := s.resolveSkip(first); epoch <= last; epoch = s.resolveSkip(epoch + 1) {
 		if span := s.getSpan(epoch); !span.hasLeader || span.leader == node {
 			return true
 		}
 	}
 	return false
+}
+
+// resolveSkip returns the epoch with receipts that has replaced epoch after a restart, or else epoch itself.
+func (s epochSpans) resolveSkip(epoch uint64) uint64 {
+	next := uint64(math.MaxUint64)
+	for known := range s {
+		if known >= epoch {
+			next = min(next, known)
+		}
+	}
+	if next != math.MaxUint64 && api.CountElections(epoch, next) == 0 {
+		return next
+	}
+	return epoch
 }

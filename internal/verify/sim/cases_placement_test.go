@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -17,7 +16,7 @@ import (
 // startPlacementScenario uses the server's default settings, and the tables that are given beside the usual ones.
 func startPlacementScenario(t *testing.T, members topology, preferredGroup string, tables ...metadata.Table) *scenario {
 	config := newScenarioConfig(members)
-	config.control = control.Options{HandsOverWhenSlow: true, PreferredGroup: preferredGroup}
+	config.control.HandsOverWhenSlow, config.control.PreferredGroup = true, preferredGroup
 	config.tables = append(config.tables, tables...)
 	return startScenario(t, config)
 }
