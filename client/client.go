@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 )
 
@@ -104,8 +105,12 @@ func isValidAddress(address string) bool {
 }
 
 // Connect fails unless a node accepts the connection and the credentials. Unlike a command, it retries
-// only while a node is listening but not ready, and for DialTimeout. Calling it is optional.
+// only while a node is listening but not ready, and for DialTimeout. Before that it waits up to RetryTimeout for
+// DNS to resolve one address, because a resolver repeats a lost query only after 5 s. Calling it is optional.
 func (c *Client) Connect(ctx context.Context) error {
+	if err := c.awaitFirstAddress(ctx); err != nil {
+		return convertError(err)
+	}
 	for deadline := time.Now().Add(c.options.DialTimeout); ; {
 		err := c.tryEachAddress(ctx)
 		if err == nil {
@@ -117,6 +122,17 @@ func (c *Client) Connect(ctx context.Context) error {
 			return convertError(err)
 		}
 	}
+}
+
+func (c *Client) awaitFirstAddress(ctx context.Context) error {
+	errTimeout := fmt.Errorf("no answer of DNS within %v", c.options.RetryTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, c.options.RetryTimeout, errTimeout)
+	defer cancel()
+	defer context.AfterFunc(c.pool.ctx, cancel)()
+	if err := dial.AwaitAnyAddress(ctx, c.options.Addresses); err != nil {
+		return fmt.Errorf("cannot connect to %s: %w", strings.Join(c.options.Addresses, ","), err)
+	}
+	return nil
 }
 
 func (c *Client) tryEachAddress(ctx context.Context) error {

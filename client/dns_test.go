@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/base/dial/dnstest"
+)
+
+var loopbackIPs = []string{"127.0.0.1"}
+
+// addHostName gives node an address with a host name.
+func addHostName(node *mockNode, answer dnstest.Answer) *dnstest.Name {
+	name := dnstest.NewName(answer)
+	node.address = name.ReplaceHost(node.address)
+	return name
+}
+
+func TestConnectWaitsForAResolverThatIsSlowerThanDialTimeout(t *testing.T) {
+	t.Parallel()
+	const dialTimeout = time.Second
+	node := startPositionNode(t, nil)
+	addHostName(node, dnstest.Answer{IPs: loopbackIPs, Delay: 2 * dialTimeout})
+	c := newClient(t, client.Options{DialTimeout: dialTimeout, RetryTimeout: time.Minute}, node)
+	require.NoError(t, c.Connect(t.Context()))
+}
+
+func TestConnectStopsWaitingForASilentResolver(t *testing.T) {
+	t.Parallel()
+	node := startPositionNode(t, nil)
+	addHostName(node, dnstest.Answer{Release: t.Context().Done()})
+	err := newClient(t, client.Options{RetryTimeout: 50 * time.Millisecond}, node).Connect(t.Context())
+	require.ErrorIs(t, err, client.ErrRefused)
+	require.ErrorContains(t, err, "no answer of DNS within 50ms")
+}
+
+func TestFailoverToAnUnusedNodeNeedsNoDNS(t *testing.T) {
+	t.Parallel()
+	first, second := startConstantNode(t, closeConnection), startConstantNode(t, receiptReply)
+	name := addHostName(second, dnstest.Answer{IPs: loopbackIPs})
+	// With these options, nothing dials the second node before the failover.
+	c := newClient(t, client.Options{ClusterID: "mock", DisableProbes: true}, first, second)
+	require.NoError(t, c.Connect(t.Context()))
+	require.Eventually(t, func() bool { return name.GetReplyCount() > 0 }, 30*time.Second, time.Millisecond)
+	name.SetAnswer(dnstest.Answer{})
+	_, err := c.Put(t.Context(), "bookings", "key", []byte("value"))
+	require.NoError(t, err)
+}
