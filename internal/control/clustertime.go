@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,16 @@ func (c *clockSamples) addSample(node api.NodeID, sample clockSample) {
 	}
 }
 
+// selectRecent returns those of nodes whose samples may still be used at now.
+func (c *clockSamples) selectRecent(nodes api.NodeSet, now host.Time) (recent api.NodeSet) {
+	for node := range nodes.All() {
+		if sample := &c.samples[node]; sample.sentAt != 0 && now-sample.receivedAt <= metadata.MaxClockSampleAge {
+			recent = recent.With(node)
+		}
+	}
+	return recent
+}
+
 // clockAnchor is the last reading of the wall clock that agreed with the monotonic clock, the only other clock of a
 // sole member. It outlasts an epoch, and through Config.WallClockStep a process. It is zero once other members' clocks
 // have been heard.
@@ -60,21 +71,25 @@ func (a *clockAnchor) carryForward(own clockSample) clockSample {
 func (c *clockSamples) computeTime(own clockSample, peers api.NodeSet) (metadata.ClusterTime, bool) {
 	now := own.receivedAt
 	samples := append(make([]clockSample, 0, api.MaxMembers), own)
-	for node := range peers.All() {
-		if sample := c.samples[node]; sample.sentAt != 0 && now-sample.receivedAt <= metadata.MaxClockSampleAge {
-			samples = append(samples, sample)
-		}
+	for node := range c.selectRecent(peers, now).All() {
+		samples = append(samples, c.samples[node])
 	}
 	lowerRank, upperRank := (len(samples)-1)/2, len(samples)/2
 	getNoAge := func(clockSample) time.Duration { return 0 }
 	getMinAge := func(s clockSample) time.Duration { return now - s.receivedAt }
-	getMaxAge := func(s clockSample) time.Duration { return now - s.sentAt }
+	// A reading's age is known only to within its round trip, which a partition can make seconds long. So the upper bound
+	// takes the possible age that agrees best with the leader's own clock. If that clock is behind, the loop below still
+	// keeps the bound after every event below CheckedAt.
+	getClosestAge := func(s clockSample) time.Duration {
+		ageMicros := min(max(own.unixMicros-s.unixMicros, getMinAge(s).Microseconds()), (now - s.sentAt).Microseconds())
+		return time.Duration(ageMicros) * time.Microsecond
+	}
 	result := metadata.ClusterTime{
 		MeasuredAt:         now,
 		PassedMicros:       selectReading(samples, lowerRank, getNoAge),
 		UpperReadingMicros: selectReading(samples, upperRank, getNoAge),
 		LowerMicros:        selectReading(samples, lowerRank, getMinAge),
-		UpperMicros:        selectReading(samples, upperRank, getMaxAge),
+		UpperMicros:        selectReading(samples, upperRank, getClosestAge),
 	}
 	// Either the leader's clocks are correct and so is the bound, or this peer's are and the bound covers it.
 	agreementLimit := result.UpperMicros + clockTolerance.Microseconds()
@@ -111,7 +126,7 @@ func selectReading(samples []clockSample, rank int, getAge func(clockSample) tim
 type clusterClock struct {
 	*localNode
 
-	// time is computed by the leader. Any other member takes it from the last heartbeat, with a CheckedAt of 0.
+	// time is computed by the leader. Any other member keeps it within the bounds of each heartbeat, with a CheckedAt of 0.
 	time   metadata.ClusterTime
 	anchor clockAnchor
 }
@@ -148,9 +163,44 @@ func (c *clusterClock) encodeClusterTime() []byte {
 	return wire.AppendInt(nil, c.time.GetUpperBound(c.now).UnixMicro())
 }
 
-func (c *clusterClock) adoptClusterTime(heartbeat *message) {
-	if unixMicros := heartbeat.unixMicros; unixMicros != 0 {
-		c.time = metadata.ClusterTime{MeasuredAt: c.now, LowerMicros: unixMicros, UpperMicros: unixMicros}
-		c.anchor = clockAnchor{}
+// encodeClockOffsets returns what each member with a recent sample must add to its wall clock to get the cluster time.
+// A sample is older than its arrival, so the sum is an upper bound. Unlike a time, an offset does not age in transit.
+func (c *clusterClock) encodeClockOffsets(samples *clockSamples) []byte {
+	nodes, unixMicros := samples.selectRecent(c.members.Without(c.self), c.now), c.time.GetUpperBound(c.now).UnixMicro()
+	encoded := wire.AppendUint(make([]byte, 0, 4*api.MaxMembers), uint64(nodes))
+	for node := range nodes.All() {
+		sample := &samples.samples[node]
+		encoded = wire.AppendInt(encoded, unixMicros-sample.unixMicros-(c.now-sample.receivedAt).Microseconds())
 	}
+	return encoded
+}
+
+// findClockOffset takes a result of encodeClockOffsets.
+func findClockOffset(encoded []byte, self api.NodeID) (offsetMicros int64, isFound bool) {
+	reader := wire.NewReader(encoded)
+	for node := range api.NodeSet(reader.Uint()).All() {
+		if offset := reader.Int(); node == self {
+			offsetMicros, isFound = offset, true
+		}
+	}
+	return offsetMicros, isFound && reader.Err() == nil
+}
+
+// adoptClusterTime takes the heartbeat's time only as a lower bound, because a partition can delay a heartbeat for as long
+// as it lasts. The upper bound corrects a member whose own clock has run ahead.
+func (c *clusterClock) adoptClusterTime(heartbeat *message) {
+	earliest, latest := heartbeat.unixMicros, int64(math.MaxInt64)
+	offsetMicros, hasOffset := findClockOffset(heartbeat.clockOffsets, c.self)
+	switch {
+	case earliest == 0:
+		return
+	case len(heartbeat.clockOffsets) == 0: // Before cluster version 5, nothing else could correct this member.
+		latest = earliest
+	case hasOffset:
+		latest = c.host.WallTime().UnixMicro() + offsetMicros
+	case c.time.MeasuredAt == 0: // The answer to this heartbeat will give the leader a sample.
+		return
+	}
+	c.time = c.time.ClampToInterval(c.now, c.host.WallTime(), earliest, latest)
+	c.anchor = clockAnchor{}
 }

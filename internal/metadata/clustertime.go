@@ -34,3 +34,15 @@ type ClusterTime struct {
 func (t *ClusterTime) GetUpperBound(now host.Time) time.Time {
 	return time.UnixMicro(t.UpperMicros).Add(now - t.MeasuredAt)
 }
+
+// ClampToInterval returns the cluster time of a replica or a router, which has learned that it lies between two Unix
+// times at the local time now. That is t carried forward, or wallTime if t is unknown, moved as little as possible. So
+// a delayed message, whose interval is wide, changes nothing. If the bounds conflict, earliestMicros applies.
+func (t *ClusterTime) ClampToInterval(now host.Time, wallTime time.Time, earliestMicros, latestMicros int64) ClusterTime {
+	estimate := wallTime
+	if t.MeasuredAt != 0 {
+		estimate = t.GetUpperBound(now)
+	}
+	unixMicros := max(min(estimate.UnixMicro(), latestMicros), earliestMicros)
+	return ClusterTime{MeasuredAt: now, LowerMicros: unixMicros, UpperMicros: unixMicros}
+}
