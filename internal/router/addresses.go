@@ -1,24 +1,32 @@
 package router
 
 import (
+	"context"
 	"slices"
 	"sync"
+
+	"github.com/tervola/quorate/internal/base/dial"
 )
 
 // addressBook holds what all pools know about the nodes. It is safe for concurrent use.
 type addressBook struct {
 	// seeds are the addresses that the router was given.
 	seeds []string
+	// ctx ends the lookups of names.
+	ctx context.Context
 
 	mutex sync.Mutex
 	// members holds the client addresses of the data nodes, once a node has listed them.
 	members []string
+	names   dial.Prefetcher
 }
 
+// setMembers also resolves every host name, because a failover dials nodes that have never been used.
 func (b *addressBook) setMembers(addresses []string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.members = addresses
+	b.names.SetAddresses(b.ctx, slices.Concat(b.seeds, addresses))
 }
 
 func (b *addressBook) listMembers() []string {

@@ -103,7 +103,7 @@ type Router struct {
 func newRouter(ctx context.Context, options Options, upstreamCount int, previous *predecessor) (*Router, error) {
 	r := &Router{
 		options: options, logger: options.Logger, ctx: ctx,
-		addresses:    addressBook{seeds: options.NodeAddresses},
+		addresses:    addressBook{seeds: options.NodeAddresses, ctx: ctx},
 		loginQueue:   fairshare.Queue{SlotCount: loginSlotCount},
 		sharedLogins: sharedLogins{logins: map[credentials]*sharedLogin{}},
 		relayLimits:  newRelayLimits(),
