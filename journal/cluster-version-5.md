@@ -31,3 +31,8 @@ Control messages of format 3 stay readable, because a node that has no state yet
 - The check of the version was also a check for a nil state. Without it, `GetRollbackLimit` crashed on a joining node. A randomized test of the membership found that at once.
 - The unit tests of `engine/merge` and of the RESP server built their states without a version, so they had tested only version 3. Their fixtures now behave as the control plane does.
 - `findAwaitedSoleHolders` looked as if version 4 needed it. It awaited only a node that had restarted after the job began, and the same merge without that restart awaited nobody. It served jobs that began before `upgrade finalize`.
+
+## Checks with released binaries
+
+- The workload and checks of `tests/upgrade` passed with 0.4.0 as the earlier binary: node by node forward, back, forward again, and `upgrade finalize`.
+- Three nodes were formed by 0.3.0, continued by 0.4.0 without `upgrade finalize`, and killed. 0.5.0 refused a directory and changed no file. `recover` then formed a cluster with the same 100 rows and versions.

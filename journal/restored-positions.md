@@ -17,7 +17,8 @@ They were compared by argument.
 | **The last epoch, plus 20 million, plus a random number below 10¹²** | Epochs have 12 digits, and take 6 bytes in a row instead of 3 |
 
 Only one node runs the restore, and the others learn its state, so they agree. Two copies that begin 1,000 epochs each share one with a
-probability of 2 in 10⁹. Epochs stay below 2⁵³: the range shrinks after some 16,000 successive restores.
+probability of 2 in 10⁹. Epochs stay below 2⁵³: the range shrinks after some 13,000 successive restores.
+Since [F300](bugs/f300-no-record-for-later-epochs.md) a restore adds another 10¹², so its epochs have 13 digits.
 
 A position that is not in the history, and is more than 10 million epochs from the present one, is *foreign*. That needs no new state, and
 works for the original cluster too, which knows nothing of the restore. A nearer position in the future may be this cluster's own, seen through

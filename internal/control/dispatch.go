@@ -121,13 +121,7 @@ func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
 		}
 		body := appendUints(n.encodeWallTime(), uint64(n.detector.limitLease(heartbeat)))
 		report := n.candidacy.followProbe(heartbeat.isProbe)
-		isVersion4 := n.latest.State.GetClusterVersion() >= api.ClusterVersion4
-		if report.delay != 0 || isVersion4 {
-			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount)
-		}
-		if isVersion4 {
-			body = appendUints(body, report.stealPercent)
-		}
+		body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount, report.stealPercent)
 		n.network.sendDirect(from, message{
 			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,
 			stampNodes: api.NodeSet(0).With(n.self).With(from),

@@ -21,14 +21,27 @@ const (
 	maxExactEpoch = 1<<53 - 1
 )
 
+// DrawFirstEpoch returns the epoch at which a new cluster begins.
+func DrawFirstEpoch() uint64 { return drawDistantEpoch(1) }
+
 // DrawRestoredEpoch returns the epoch at which to continue a cluster whose last known epoch is lastEpoch.
 func DrawRestoredEpoch(lastEpoch uint64) uint64 {
+	// The original cluster may have continued, with a SkipEpochs at each restart of all its nodes. The margin keeps the
+	// epochs of at least 100 such restarts below the result, where Loss.LastEpoch covers them. It ends after some 1,500
+	// successive restores, so that the epochs stay exact.
+	if lastEpoch < maxExactEpoch/4 {
+		lastEpoch += restoredEpochRange
+	}
+	return drawDistantEpoch(lastEpoch)
+}
+
+func drawDistantEpoch(lastEpoch uint64) uint64 {
 	first := lastEpoch + 2*foreignEpochDistance
 	return first + rand.Uint64N(limitEpochRange(first, restoredEpochRange))
 }
 
 // limitEpochRange returns the size of the range of a random step from epoch. That is less than size only near
-// maxExactEpoch: after some 16,000 successive restores, or 1.8 million restarts.
+// maxExactEpoch: after some 13,000 successive restores, or 1.8 million restarts.
 func limitEpochRange(epoch, size uint64) uint64 {
 	headroom := maxExactEpoch - min(epoch, maxExactEpoch)
 	return min(size, headroom/1000+1)

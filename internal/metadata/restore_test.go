@@ -19,6 +19,13 @@ func TestRestoredEpochsAscendAndStayExact(t *testing.T) {
 	require.LessOrEqual(t, epoch, uint64(maxExactEpoch))
 }
 
+func TestRestoredEpochFollowsTheRestartsOfTheOriginal(t *testing.T) {
+	const backupEpoch, restartCount = 500_000_000_000, 100
+	for range 1000 {
+		require.Greater(t, DrawRestoredEpoch(backupEpoch), uint64(backupEpoch+restartCount*maxSkippedUnitCount*api.EpochSkipUnit))
+	}
+}
+
 func TestOnlyPositionsOfOtherClustersAreForeign(t *testing.T) {
 	const first = 500_000_000
 	state := &State{Epoch: first + 1, History: History{{3, 1, 0}, {first, 11, 0}, {first + 1, 21, 0}}}

@@ -56,7 +56,7 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 	if state.ClusterVersion, err = c.waitUntilEmpty(ctx, addresses, len(state.Users) > 0); err != nil {
 		return "", err
 	}
-	state.Epoch = metadata.DrawRestoredEpoch(state.Epoch)
+	state.Epoch = metadata.DrawFirstEpoch()
 	if err := metadata.CheckLetterCase(nil, options.Members); err != nil {
 		return "", fmt.Errorf("nothing was initialized: %w", err)
 	}

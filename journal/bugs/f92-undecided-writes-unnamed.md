@@ -23,4 +23,4 @@ A leader that fails between logging such a write and the commit of that record l
 | Answer `ABORTED` only once every node that may hold the write has the record | The write aborts because a node does not answer, and that node may hold it. Nearly every abort would be `UNKNOWN` |
 | The same, for the nodes that have confirmed it | A node can hold a write whose confirmation was lost, so the reply would still be false |
 
-**Still open.** The commit itself. Dropping such a write would lose acknowledged ones. The expected failures are `TestKnownBugF92…` in the simulator and in `internal/node/backup`.
+**What remains** is a limit of the fault model: the commit itself. Dropping such a write would lose acknowledged ones. The tests are `TestFaultModelDeclareLostCommitsAWriteBelowItsFloor` in the simulator, and `TestFaultModelRecoveryCommitsAWriteWhoseAbortIsLost` in `internal/node/backup`.

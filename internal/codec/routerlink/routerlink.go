@@ -75,7 +75,7 @@ type Status struct {
 	WriteOutage string `json:"write_outage"`
 	// MaxClientDelay is how long a client may be cut off, and how long its write may wait unread.
 	MaxClientDelay time.Duration `json:"max_client_delay_ns"`
-	// MaxUnstampedWait is how long input may wait where it gets no contact. Release 0.3.0 does not send it.
+	// MaxUnstampedWait is how long input may wait where it gets no contact.
 	MaxUnstampedWait time.Duration `json:"max_unstamped_wait_ns,omitempty"`
 }
 
