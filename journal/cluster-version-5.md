@@ -31,6 +31,8 @@ Control messages of format 3 stay readable, because a node that has no state yet
 - The check of the version was also a check for a nil state. Without it, `GetRollbackLimit` crashed on a joining node. A randomized test of the membership found that at once.
 - The unit tests of `engine/merge` and of the RESP server built their states without a version, so they had tested only version 3. Their fixtures now behave as the control plane does.
 - `findAwaitedSoleHolders` looked as if version 4 needed it. It awaited only a node that had restarted after the job began, and the same merge without that restart awaited nobody. It served jobs that began before `upgrade finalize`.
+- A gateway's receipt also decides the writes that its write has read. Only a test of version 3 covered that, and without it 1,500 seeds did not notice the mutation `receipt_decides_dependencies`.
+  The rule stays, because it is the only evidence for an orphan that no restarted node can be given. `TestReceiptDecidesItsWriteAndTheWritesThatItHasRead` now fails under that mutation.
 
 ## Checks with released binaries
 

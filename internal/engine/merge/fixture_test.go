@@ -77,6 +77,8 @@ type scriptedStore struct {
 	intents   []storage.Intent
 	// merged holds the orphans that an earlier leader has merged.
 	merged []uint64
+	// receiptIndex is the write that a gateway has reported.
+	receiptIndex uint64
 }
 
 func (s *scriptedStore) GetLastMerged(uint64) (uint64, error)              { return s.lastMerged, nil }
