@@ -72,6 +72,8 @@ type leader struct {
 	logAges    logAges
 	outage     writeOutage
 	issuer     overload.Issuer
+	// confirmations gives commit.Tracker.ConfirmationDelay.
+	confirmations confirmationMeter
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.
 	interactiveUntil host.Time
 	// needsHints says that replicas read the keys that memory does not serve.
@@ -246,6 +248,9 @@ func (l *leader) observeProgress(now host.Time) {
 	l.reviewGrants(now)
 	l.grants.UpdateSafeIndex(&l.progress.Durable)
 	l.grants.StampedIndex = e.view.StampedIndex
+	if !e.config.Options.TrustClocks {
+		l.tracker.ConfirmationDelay = l.confirmations.update(now, e.view.ConfirmedAt)
+	}
 	l.reviewGrants(now)
 	l.batcher.unreplicated.Release(l.grants.SafeIndex)
 	for _, event := range l.monitor.Update(now) {

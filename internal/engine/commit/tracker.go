@@ -28,6 +28,8 @@ type Tracker struct {
 	Nodes api.NodeSet
 	// Leader is this node.
 	Leader api.NodeID
+	// ConfirmationDelay is how long a write under a table grant waits before it is logged. The leader sets it.
+	ConfirmationDelay time.Duration
 	// LogDecision makes a frame decide the writes at indexes, and returns an index in that frame.
 	LogDecision func(indexes []uint64) uint64
 	// Telemetry may be nil.

@@ -18,7 +18,7 @@ type waitQueue struct {
 	// user made the wait queue, and is charged for its tables and its grants.
 	user   string
 	charge charge
-	// grantThreshold is how long waiting for the safe index may delay a step before it gets a table grant.
+	// grantThreshold is the time that a table grant must save a step. At 0, the grant is open while any write waits.
 	grantThreshold time.Duration
 	steps          []waitQueueStep
 	// lastIndex is the index of the newest write or decision, and stepInForce the step of the last one examined.
@@ -72,7 +72,10 @@ func (l *waitQueue) updateSteps(now host.Time, t *Tracker) (metIndex uint64) {
 				state.delayedIndex = min(ruleIndex, l.lastIndex)
 				state.delayedAt = now
 			}
-			isDelayed := state.delayedIndex > safeIndex && now-state.delayedAt > l.grantThreshold
+			// A grant saves the wait for the safe index, but adds the wait for a confirmation of the epoch. A grant
+			// without a net gain would only expose its tables to a fence.
+			gain := now - state.delayedAt - t.ConfirmationDelay
+			isDelayed := state.delayedIndex > safeIndex && gain > l.grantThreshold
 			if i <= l.stepInForce && (isDelayed || (l.grantThreshold == 0 && l.waiting.Len() > 0)) {
 				t.grants.request(now, definition, l)
 			}

@@ -1,0 +1,33 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+// confirmationWindow is the minimum time for which a slow confirmation is remembered. It spans ten heartbeats.
+const confirmationWindow = 500 * time.Millisecond
+
+// confirmationMeter measures how long a majority takes to confirm the epoch, which a write under a table grant waits
+// for. It keeps the slowest recent sample, because a commit crosses the same links: jitter that delays both must not
+// look like the gain of a grant.
+type confirmationMeter struct {
+	confirmedAt host.Time
+	// slowest holds the longest confirmation since windowAt, and that of the window before.
+	slowest  [2]time.Duration
+	windowAt host.Time
+}
+
+// update takes metadata.View.ConfirmedAt, and returns the duration of the slowest recent confirmation.
+func (m *confirmationMeter) update(now, confirmedAt host.Time) time.Duration {
+	if confirmedAt > m.confirmedAt {
+		m.confirmedAt = confirmedAt
+		if now-m.windowAt >= confirmationWindow {
+			m.slowest = [2]time.Duration{0, m.slowest[0]}
+			m.windowAt = now
+		}
+		m.slowest[0] = max(m.slowest[0], now-confirmedAt)
+	}
+	return max(m.slowest[0], m.slowest[1])
+}
