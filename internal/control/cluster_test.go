@@ -319,7 +319,7 @@ func (p *testProcess) resignEpoch(epoch uint64, successor api.NodeID) {
 	if p.cluster.leaseView.State.Epoch == epoch {
 		p.cluster.releaseLease(p.owner)
 	}
-	p.Resign(epoch, successor, false)
+	p.Resign(metadata.Resignation{Epoch: epoch, Successor: successor})
 }
 
 // scheduleCall runs call, and then Advance, inside the machine unless the process has ended.

@@ -161,8 +161,9 @@ func (c *controller) finishFailover(state *metadata.State) {
 			c.graceUntil = c.now + c.options.FirstGrace
 		}
 	}
+	// A successor with a shorter log needs the reports of more nodes than the first majority.
 	canImprove := isFirst || winner.UncoveredCount > 0 || winner.Unfit || winner.Isolated ||
-		awaited.Contains(state.Successor)
+		(state.Successor != api.NoNode && !winner.IsSuccessor)
 	for node := range expected.All() {
 		if rank := c.placement.rankLeader(node, available); !canImprove && !winner.IsSuccessor &&
 			rank.Compare(winner.Rank) < 0 {

@@ -24,6 +24,8 @@ var (
 	floorBackoff = backoffPolicy{first: 2 * time.Second, limit: time.Minute, memory: time.Minute}
 	// returnBackoff keeps leadership out of a preferred group that keeps losing it.
 	returnBackoff = backoffPolicy{first: time.Minute, limit: 16 * time.Minute, memory: 10 * time.Minute}
+	// stallBackoff slows the elections while every leader stalls, as when all links are too slow for the writes.
+	stallBackoff = backoffPolicy{first: 10 * time.Second, limit: time.Minute, memory: 20 * time.Second}
 )
 
 // backoffPolicy gives no delay after one event. An event within memory of the end of the last delay gives first, and
@@ -55,6 +57,8 @@ type placement struct {
 	// departures follows the elections that took leadership out of the preferred group. Every member observes them, so
 	// a restart of that group's nodes resets nothing.
 	departures backoff
+	// stalls follows the resignations of stalled leaders. Every member observes them, so each successor knows the delay.
+	stalls backoff
 }
 
 type handoverReason string
@@ -105,6 +109,9 @@ func (p *placement) selectPreferred() api.NodeSet {
 // observeElection runs when the latest State differs from previous, which may be nil, in its epoch or its leader.
 func (p *placement) observeElection(previous *metadata.State) {
 	state, departures := p.latest.State, &p.departures
+	if previous != nil && previous.Epoch != state.Epoch && state.Stalled {
+		p.stalls.recordEvent(p.now, stallBackoff)
+	}
 	if previous == nil || state.Leader == api.NoNode {
 		return
 	}

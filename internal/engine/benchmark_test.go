@@ -137,8 +137,8 @@ func (l *benchmarkLeader) isServing() bool {
 	return <-result
 }
 
-func (*benchmarkLeader) ReportLog(metadata.LogReport)    {}
-func (*benchmarkLeader) Resign(uint64, api.NodeID, bool) {}
+func (*benchmarkLeader) ReportLog(metadata.LogReport) {}
+func (*benchmarkLeader) Resign(metadata.Resignation)  {}
 
 func (l *benchmarkLeader) ConfirmEpoch() {
 	l.loop.Post(func() {

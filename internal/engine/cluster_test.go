@@ -94,9 +94,9 @@ func (n *scriptedNode) Run(queue host.Queue, work, done func()) {
 	}
 }
 
-func (n *scriptedNode) ReportLog(report metadata.LogReport)           { n.report = report }
-func (*scriptedNode) ConfirmEpoch()                                   {}
-func (n *scriptedNode) Resign(_ uint64, successor api.NodeID, _ bool) { n.successor = &successor }
+func (n *scriptedNode) ReportLog(report metadata.LogReport) { n.report = report }
+func (*scriptedNode) ConfirmEpoch()                         {}
+func (n *scriptedNode) Resign(r metadata.Resignation)       { n.successor = &r.Successor }
 
 func (n *scriptedNode) ProposeAsLeader(command metadata.LeaderCommand) {
 	if !n.cluster.withholdsCommands {

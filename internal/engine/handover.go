@@ -37,6 +37,8 @@ const (
 // See journal/handover.md.
 type handover struct {
 	successor api.NodeID
+	// isStalled is metadata.Resignation.IsStalled.
+	isStalled bool
 	// deadline ends the present stage.
 	deadline    host.Time
 	isLastStage bool
@@ -157,7 +159,11 @@ func (l *leader) resignIfDue(now host.Time) {
 		if l.handover.successor == api.NoNode {
 			l.engine.nextHandoverAt = now + handoverBackoff
 		}
-		l.engine.resign("handover", l.handover.successor)
+		reason := "handover"
+		if l.handover.isStalled {
+			reason = "stalled"
+		}
+		l.engine.resign(reason, l.handover.successor)
 	}
 }
 
@@ -227,11 +233,13 @@ func (l *leader) isDrained() bool {
 func (e *Engine) resign(reason string, successor api.NodeID) {
 	e.host.CountEvent("resigned_" + reason)
 	e.host.Logger().Info("resigned as write leader", "epoch", e.view.State.Epoch, "reason", reason)
-	isLogSafe := e.leader != nil && e.leader.grants.GetRedundantIndex() >= max(e.leader.batcher.lastIndex, 1)
-	if e.leader != nil {
+	resignation := metadata.Resignation{Epoch: e.view.State.Epoch, Successor: successor}
+	if l := e.leader; l != nil {
+		resignation.IsLogSafe = l.grants.GetRedundantIndex() >= max(l.batcher.lastIndex, 1)
+		resignation.IsStalled = l.handover != nil && l.handover.isStalled
 		e.config.Telemetry.SetResignation(reason)
-		e.leader.close()
+		l.close()
 		e.leader = nil
 	}
-	e.config.Link.Resign(e.view.State.Epoch, successor, isLogSafe)
+	e.config.Link.Resign(resignation)
 }

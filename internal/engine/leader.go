@@ -74,6 +74,10 @@ type leader struct {
 	issuer     overload.Issuer
 	// confirmations gives commit.Tracker.ConfirmationDelay.
 	confirmations confirmationMeter
+	// These three tell whether the leader is stalled.
+	logStall logStall
+	recovery recovery
+	paths    pathCheck
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.
 	interactiveUntil host.Time
 	// needsHints says that replicas read the keys that memory does not serve.
@@ -277,6 +281,7 @@ func (l *leader) runPeriodicChecks(now host.Time) {
 	}
 	l.proposeSentScopes(now)
 	l.checkOutage(now)
+	l.handOverIfStalled(now)
 }
 
 func (l *leader) reviewGrants(now host.Time) {

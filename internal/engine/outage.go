@@ -35,8 +35,10 @@ func (w *indexWatch) checkStall(now host.Time, index uint64) (isStalled bool) {
 		w.index = index
 		w.changedAt = now
 	}
-	return now-w.changedAt > majorityStallTimeout
+	return w.isStalled(now)
 }
+
+func (w *indexWatch) isStalled(now host.Time) bool { return now-w.changedAt > majorityStallTimeout }
 
 func (l *leader) checkOutage(now host.Time) {
 	outage := &l.outage

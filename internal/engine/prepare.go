@@ -14,7 +14,7 @@ func (e *Engine) Prepare(from api.NodeID, channel host.Channel, payload []byte) 
 	}
 	decoded, err := forward.DecodeRequests(payload)
 	if err != nil {
-		return nil // Receive reports it.
+		return nil // Receive handles a path probe, and reports a malformed batch.
 	}
 	return e.PrepareDecoded(from, &decoded, len(payload))
 }
@@ -42,6 +42,9 @@ func newQueuedBatch(decoded *forward.RequestBatch, byteCount int) *queuedBatch {
 }
 
 func (e *Engine) receiveRequests(from api.NodeID, payload []byte) error {
+	if forward.IsPathProbe(payload) {
+		return e.receivePathProbe(from, payload)
+	}
 	decoded, err := forward.DecodeRequests(payload)
 	if err == nil {
 		e.acceptBatch(from, newQueuedBatch(&decoded, len(payload)))
@@ -51,11 +54,16 @@ func (e *Engine) receiveRequests(from api.NodeID, payload []byte) error {
 
 func (e *Engine) acceptBatch(from api.NodeID, batch *queuedBatch) {
 	l, now := e.leader, e.host.Now()
-	if l == nil || batch.Epoch != e.view.State.Epoch || !l.streams.accept(now, from, batch) {
+	isCurrent := l != nil && batch.Epoch == e.view.State.Epoch
+	if !isCurrent || !l.streams.accept(now, from, batch) {
+		if isCurrent {
+			l.paths.recordLoss(now)
+		}
 		reset := forward.ReplyBatch{Stream: batch.Stream, Reset: true}
 		e.host.Send(from, host.ChannelReply, forward.EncodeReplies(&reset))
 		return
 	}
+	l.paths.recordBatch(now, from, &batch.RequestBatch)
 	l.progress.CountRequestBytes(from, batch.bytes)
 	l.recordArrival(from, &batch.RequestBatch)
 	if batch.HasServedInteractive {

@@ -8,6 +8,7 @@ func (e *Engine) NoteRequestProgress(from api.NodeID) {
 	if e.leader == nil {
 		return
 	}
+	e.leader.paths.recordSuccess(e.host.Now(), from)
 	for _, s := range e.leader.streams.listStreams() {
 		if s.node == from && !s.isReplaced && s.receivedSequence > 0 {
 			s.isReplyDue = true

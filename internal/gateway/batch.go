@@ -159,6 +159,7 @@ func (g *Gateway) sendBatch(now host.Time) {
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version - state.GrantUpdateCount,
 		DeferralCount: s.deferralCount, Requests: g.batch, HasServedInteractive: s.hasServedInteractive,
 		ClusterVersion: state.ClusterVersion,
+		IsUnanswered:   s.isSilentFor(suspectTimeout, now) && state.GetClusterVersion() >= api.ClusterVersion5,
 	})
 	g.batchTimes.SentAt = g.host.Now()
 	g.batchTimes = new(stages.Batch)

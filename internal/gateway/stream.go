@@ -130,6 +130,10 @@ func (g *Gateway) closeStream() {
 
 // Receive implements host.Machine.
 func (g *Gateway) Receive(from api.NodeID, _ host.Channel, payload []byte) {
+	if forward.IsPathProbe(payload) {
+		g.host.Send(from, host.ChannelRequest, payload)
+		return
+	}
 	if forward.IsEpochCheck(payload) {
 		g.receiveEpochCheck(from, payload)
 		return

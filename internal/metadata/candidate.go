@@ -71,6 +71,8 @@ func (s *State) ChooseLeader(reports []SealReport, favored api.NodeSet) *candida
 		if member.Role.IsVotingReplica() && member.CaughtUp && s.History.Contains(report.Position) {
 			report.Unfit = report.Unfit || report.Backlog >= largeBacklog || member.Leaving ||
 				member.ID == s.GetSuspectedLeader()
+			// A stalled leader has the longest log, but could not even start its next epoch. A fence costs less.
+			report.Isolated = report.Isolated || (s.Stalled && member.ID == s.History[len(s.History)-1].Leader)
 			logs = append(logs, report)
 		}
 	}

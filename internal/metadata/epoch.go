@@ -15,6 +15,8 @@ type BeginEpoch struct {
 	// ClosesTableGrants says that no write of the resigned leader rests on a table grant any more, so its tables need no
 	// fence.
 	ClosesTableGrants bool `json:",omitempty"`
+	// Stalled is Resignation.IsStalled. It needs cluster version 5.
+	Stalled bool `json:",omitempty"`
 }
 
 // SetLeader carries the one set of reports from which every member derives leader, fork and fences.
@@ -39,6 +41,7 @@ func (s *State) beginEpoch(command *BeginEpoch) error {
 	s.LeaderRun = 0
 	s.Resigned = command.Resigned
 	s.Successor = command.Successor
+	s.Stalled = command.Stalled
 	return nil
 }
 

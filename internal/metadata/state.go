@@ -74,7 +74,9 @@ type State struct {
 	// Successor is the node that it prefers, or api.NoNode.
 	Resigned  bool
 	Successor api.NodeID
-	History   History
+	// Stalled says that the previous leader resigned because its links kept it from serving writes.
+	Stalled bool `json:",omitempty"`
+	History History
 	// FormerLeaders names the leader of each epoch whose slot has passed to another member.
 	FormerLeaders map[uint64]string `json:",omitempty"`
 	// SealedLogs holds the logs whose reports elected Leader.

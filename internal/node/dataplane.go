@@ -92,6 +92,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	d.engine, err = i.machines.OpenEngine(d.engineLoop, engine.Config{
 		Link: i.machines.Control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine,
 		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder, DetectDiskRead: diskio.DetectDiskRead,
+		GetNonLogBytes: d.engineLoop.GetNonLogBytes,
 	})
 	if err != nil {
 		return nil, err

@@ -56,6 +56,8 @@ type RequestBatch struct {
 	StateVersion uint64
 	// DeferralCount is how many deferrals of requests with a Session the gateway has received on this stream.
 	DeferralCount uint64
+	// IsUnanswered says that the gateway has had no reply for a while. It needs api.ClusterVersion5.
+	IsUnanswered bool
 	// HasServedInteractive says that the gateway has answered a client without a pipeline since its last batch.
 	HasServedInteractive bool
 	Requests             []api.Request

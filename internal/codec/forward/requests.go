@@ -42,6 +42,9 @@ const flagServedInteractive, flagAcceptsNames byte = 1, 2
 // knew. With the highest value, that leader defers no write.
 const reservedValue uint64 = math.MaxUint64
 
+// flagUnanswered stands for RequestBatch.IsUnanswered.
+const flagUnanswered byte = 4
+
 // testFormatMarker precedes a batch in api.TestClusterVersion. Another build reads it as an unknown version.
 const testFormatMarker = 0xfe
 
@@ -94,7 +97,8 @@ func AppendRequests(buffer []byte, batch *RequestBatch) []byte {
 	}
 	buffer = appendHeader(buffer, batch.Stream)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
-	flags := encodeFlag(batch.HasServedInteractive, flagServedInteractive) | flagAcceptsNames
+	flags := encodeFlag(batch.HasServedInteractive, flagServedInteractive) | flagAcceptsNames |
+		encodeFlag(batch.IsUnanswered, flagUnanswered)
 	buffer = append(wire.AppendUint(buffer, batch.DeferralCount), flags)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, reservedValue), reservedValue)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
@@ -169,8 +173,9 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 		DeferralCount: reader.Uint(),
 	}
 	batch.ClusterVersion = clusterVersion
-	flags := readEnum(reader, flagServedInteractive|flagAcceptsNames)
+	flags := readEnum(reader, flagServedInteractive|flagAcceptsNames|flagUnanswered)
 	batch.HasServedInteractive = flags&flagServedInteractive != 0
+	batch.IsUnanswered = flags&flagUnanswered != 0
 	_, _ = reader.Uint(), reader.Uint() // The reserved fields.
 	operationCount = reader.Count(minOperationBytes)
 	requestCount = reader.Count(minRequestBytes)

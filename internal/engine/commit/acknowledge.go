@@ -59,6 +59,7 @@ func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 		t.deadline = min(t.deadline, deadline)
 		return false
 	case transaction.isWrite && transaction.State == Pending:
+		t.FailedWriteCount++
 		t.expired = append(t.expired, transaction)
 	default:
 		t.host.CountEvent("receipt_timeout")
@@ -128,8 +129,11 @@ func (t *Tracker) sendReceipt(transaction *Transaction) {
 	if transaction.isWrite || transaction.continuesWrite {
 		step.receiptCounts[reason]++
 		t.Telemetry.AddReceipt(t.now, transaction.Timer, int(transaction.metStep))
-		if step.Rule.Async && transaction.Index > t.grants.SafeIndex {
-			t.atRisk.PushBack(transaction.Index)
+		if transaction.Index > t.grants.SafeIndex {
+			t.WeakReceiptCount++
+			if step.Rule.Async {
+				t.atRisk.PushBack(transaction.Index)
+			}
 		}
 	}
 	// The rule was evaluated for this leader. It need not hold for the one that accepted an inherited write.

@@ -71,6 +71,16 @@ func (t *Tracker) IsReachable(now host.Time, node api.NodeID) bool {
 	return t.WasHeard(node) && now-t.replicas[node].heardAt <= SilenceTimeout
 }
 
+// SelectReachable returns the nodes for which IsReachable holds.
+func (t *Tracker) SelectReachable(now host.Time) (nodes api.NodeSet) {
+	for node := range t.nodes.All() {
+		if t.IsReachable(now, node) {
+			nodes = nodes.With(node)
+		}
+	}
+	return nodes
+}
+
 // SetSuspects names the nodes that the previous leader held, or that may have failed with it.
 func (t *Tracker) SetSuspects(nodes api.NodeSet) { t.suspects = nodes }
 

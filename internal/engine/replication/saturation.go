@@ -72,6 +72,25 @@ func (p *Progress) selectBusyGateways() (nodes api.NodeSet) {
 // GetThroughput returns the rates of the last seconds.
 func (p *Progress) GetThroughput() Throughput { return p.throughput.Throughput }
 
+// GetDeliveredBytes returns the total of which Throughput.DeliveryRate is the rate.
+func (p *Progress) GetDeliveredBytes() int64 { return p.throughput.deliveredBytes }
+
+// hasOwnCause reports whether the replica's last Confirm explains lag by something other than the network.
+func (r *replica) hasOwnCause(lag time.Duration) bool {
+	return r.IsDiskSlow || r.IsDiskFull || r.Rebuilding || r.AwaitsControlState || lag <= 3*r.WriteDuration
+}
+
+// SelectUnimpaired returns the replicas that count toward rules, and that keep up or would with a working link.
+func (p *Progress) SelectUnimpaired(now host.Time) (nodes api.NodeSet) {
+	for node := range p.nodes.Without(p.state.Leader).All() {
+		r, lag := &p.replicas[node], p.states.GetLag(now, node)
+		if r.member.CaughtUp && (lag <= replicastate.MaxLiveLag || !r.hasOwnCause(lag)) {
+			nodes = nodes.With(node)
+		}
+	}
+	return nodes
+}
+
 // SelectLinkLimited returns the replicas that wait for the leader's link, or no node if that is not the limit. A peer
 // can feed any replica, so it is the limit if every one lags, and at least two of them have no cause of their own.
 // A leader that lacks the CPU to send its log has the same lags.
@@ -85,8 +104,7 @@ func (p *Progress) SelectLinkLimited(now host.Time) (nodes api.NodeSet) {
 		if lag <= replicastate.MaxLiveLag {
 			return 0
 		}
-		hasOwnCause := r.IsDiskSlow || r.IsDiskFull || r.Rebuilding || r.AwaitsControlState || lag <= 3*r.WriteDuration
-		if !hasOwnCause {
+		if !r.hasOwnCause(lag) {
 			nodes = nodes.With(node)
 		}
 	}

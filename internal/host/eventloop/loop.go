@@ -56,6 +56,8 @@ type Loop struct {
 	isStopped  atomic.Bool
 	busyTime   atomic.Int64
 	owner      ownerState
+	// nonLogBytes belongs to the machine.
+	nonLogBytes int64
 	// preparer is set by Start if the machine is one.
 	preparer atomic.Pointer[host.Preparer]
 
@@ -205,6 +207,9 @@ func (l *Loop) WallTime() time.Time { return l.config.Clock.WallTime() }
 
 // Send implements host.Host.
 func (l *Loop) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
+	for i := 0; i < len(parts) && channel != host.ChannelReplication; i++ {
+		l.nonLogBytes += int64(len(parts[i]))
+	}
 	switch {
 	case l.isStopped.Load():
 	case l.owner.directSendCount > 0 && l.config.SendDirectly != nil:
@@ -214,6 +219,10 @@ func (l *Loop) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
 		l.config.Send(to, channel, parts...)
 	}
 }
+
+// GetNonLogBytes returns how much the machine has sent on other channels than host.ChannelReplication. Only the
+// machine may call it.
+func (l *Loop) GetNonLogBytes() int64 { return l.nonLogBytes }
 
 // GetNetworkBacklog implements host.Host.
 func (l *Loop) GetNetworkBacklog(to api.NodeID, channel host.Channel) int {

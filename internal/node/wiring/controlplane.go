@@ -87,6 +87,6 @@ func (c *ControlPlane) ProposeAsLeader(command metadata.LeaderCommand) {
 func (c *ControlPlane) ConfirmEpoch() { c.Loop.Post(c.Node.ConfirmEpoch) }
 
 // Resign implements metadata.Link.
-func (c *ControlPlane) Resign(epoch uint64, successor api.NodeID, isLogSafe bool) {
-	c.Loop.Post(func() { c.Node.Resign(epoch, successor, isLogSafe) })
+func (c *ControlPlane) Resign(resignation metadata.Resignation) {
+	c.Loop.Post(func() { c.Node.Resign(resignation) })
 }

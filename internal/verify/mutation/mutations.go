@@ -352,6 +352,17 @@ var mutations = []mutation{
 	disableCondition("return_backoff", "control/placement.go", "p.now < p.departures.until"),
 	{"delay_includes_disk", "control/placementprobe.go", " + appendDuration", ""},
 	forceCondition("handover_backoff", "engine/handover.go", "now >= l.engine.nextHandoverAt"),
+	disableCondition("stall_backoff", "engine/stall.go", "now < view.StallBackoffUntil"),
+	{"stall_spares_weak_commits", "engine/stall.go", "counters.weakReceiptCount != s.start.weakReceiptCount", "false"},
+	{"stall_needs_failed_writes", "engine/stall.go", "&& doWritesFail", "&& (true || doWritesFail)"},
+	{"stall_spares_slow_disks", "engine/stall.go", "running & l.progress.SelectUnimpaired(now)", "running"},
+	{"stall_awaits_recovery", "engine/stall.go", "now < l.recovery.endsAt", "false"},
+	{"stall_discounts_replies", "engine/stall.go", "|| hasMoreReplies", "|| (false && hasMoreReplies)"},
+	{"stall_names_affected_node", "engine/stall.go", "affected != followers", "false"},
+	{"stalled_node_avoids_leading", "engine/stall.go", "e.unfitUntil = now + stalledUnfitDuration", ""},
+	{"path_probe_is_large", "engine/pathcheck.go", "PaddingBytes: pathProbeBytes", "PaddingBytes: 0"},
+	disableCondition("stalled_node_ranks_last", "metadata/candidate.go", "s.Stalled"),
+	{"grant_needs_gain", "engine/commit/waitqueue.go", " - t.ConfirmationDelay", ""},
 
 	// Membership.
 	{"deleted_node_keeps_membership", "control/raftlog.go", "g.isDeleted = true", ""},

@@ -252,7 +252,7 @@ func TestSoleMemberKeepsItsSecondClockAcrossEpochs(t *testing.T) {
 	sole := s.findNode("a1")
 	sole.setWallError(time.Hour)
 	s.runFor(time.Second)
-	sole.process.control.Resign(s.state.Epoch, api.NoNode, false)
+	sole.process.control.Resign(metadata.Resignation{Epoch: s.state.Epoch, Successor: api.NoNode})
 	s.waitForLeader(2)
 	s.runFor(time.Second)
 	s.requireValue("bookings", "hold", "1")

@@ -164,6 +164,8 @@ func TestAttemptBetweenAnAbortAndItsCancellationGivesBothCallsItsReceipt(t *test
 
 func TestFailuresWithoutAMajorityLogNothingAndLeaveTheirIDsOpen(t *testing.T) {
 	s := newScenario(t, threeByThree)
+	// A leader whose log reaches no replica is replaced. Here too few run to follow a successor.
+	s.killNodes("b1,b2,c1,c2")
 	heal := s.confineLog("a1")
 	timedOut := newIDWrite("", "x", "majority", newIncrement("sailings", "s"))
 	require.Equal(t, api.CodeUnknown, s.getClientCode(s.startCall("a2", timedOut)))

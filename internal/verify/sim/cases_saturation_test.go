@@ -19,20 +19,6 @@ func startSaturationScenario(t *testing.T, members topology, scopeName string) *
 	return s
 }
 
-// This expected failure asserts the remainder in journal/bugs/f59-saturated-leader.md.
-// Correct: a1 hands over, because the other nodes' links are fast enough.
-func TestKnownBugF59LeaderStaysOnASaturatedLink(t *testing.T) {
-	for _, scopeName := range []string{"majority", "async"} {
-		t.Run(scopeName, func(t *testing.T) {
-			s := startSaturationScenario(t, threeNodes, scopeName)
-			s.network.limitUplink(s.findLeader(), 0.8*writeRate)
-			s.runFor(15 * time.Second)
-			require.EqualValues(t, 1, s.state.Epoch)
-			require.Contains(t, s.findDivergence(nil), "waiting for the link or the CPU of the leader a1")
-		})
-	}
-}
-
 // isEveryReplicaLagging reports whether the leader's status has no streaming replica.
 func (s *loadScenario) isEveryReplicaLagging() bool {
 	replicas := s.findLeader().process.engine.GetLeaderStatus().Replicas

@@ -53,7 +53,21 @@ func (f *faultInjector) partitionPartially(target *node) {
 func (f *faultInjector) blockChannel(target *node) {
 	side, channel := f.drawSide(target), host.Channel(f.random.IntN(int(host.ChannelCount)))
 	f.tracef("fault: channel %d", channel)
-	f.blockMessages(matchChannels(matchBothWays(side, ^side), channel))
+	f.blockMessages(matchChannels(f.drawDirections(side), channel))
+}
+
+// drawDirections selects what side sends to the other nodes, what it receives from them, or both.
+func (f *faultInjector) drawDirections(side api.NodeSet) func(*message) bool {
+	index := f.random.IntN(3)
+	f.tracef("fault: %s", [...]string{"outbound", "inbound", "both ways"}[index])
+	return [...]func(*message) bool{matchOneWay(side, ^side), matchOneWay(^side, side), matchBothWays(side, ^side)}[index]
+}
+
+// blockLargeMessages stands for a path that loses large packets. The limits are low, as the workload's values are short.
+func (f *faultInjector) blockLargeMessages(target *node) {
+	matches, maxBytes := f.drawDirections(f.drawSide(target)), drawElement(f.random, 100, 200, 500, 1400)
+	f.tracef("fault: messages over %d bytes", maxBytes)
+	f.blockMessages(drawElement(f.random, matchLarge, matchBehindLarge)(matches, maxBytes))
 }
 
 func (f *faultInjector) degradeLinks(target *node) {

@@ -54,20 +54,25 @@ func (h *machineHost) CountEvent(name string) {
 
 func (h *machineHost) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
 	s, receiver, payload := h.simulation, h.peers[to], slices.Concat(parts...)
-	if receiver != nil && channel == host.ChannelRequest && s.config.hasRouters {
+	if receiver != nil && channel == host.ChannelRequest && s.config.hasRouters && isBatch(payload) {
 		receiver, payload = h.routeRequests(receiver, payload)
 	}
 	if receiver == nil || h.isStopped {
 		return
 	}
 	s.addToDigest(payload)
-	if channel == host.ChannelRequest {
+	if channel == host.ChannelRequest && isBatch(payload) {
 		h.recordFirstTags()
 	}
-	if channel == host.ChannelReply && !forward.IsEpochCheck(payload) {
+	if channel == host.ChannelReply && isBatch(payload) {
 		s.oracle.observeReplies(h.process, cmp.Or(s.findRouter(channel, payload), receiver), payload)
 	}
 	s.network.send(&message{h.process, receiver, channel.GetReceivingChannel(), payload, channel})
+}
+
+// isBatch tells the batches of requests and replies from the other messages on their channels.
+func isBatch(payload []byte) bool {
+	return !forward.IsEpochCheck(payload) && !forward.IsPathProbe(payload)
 }
 
 func (h *machineHost) Run(queue host.Queue, work, done func()) {

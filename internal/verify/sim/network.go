@@ -63,6 +63,28 @@ func matchChannels(matches func(*message) bool, channels ...host.Channel) func(*
 	return func(m *message) bool { return slices.Contains(channels, m.channel) && matches(m) }
 }
 
+// matchLarge narrows matches to the messages over maxBytes.
+func matchLarge(matches func(*message) bool, maxBytes int) func(*message) bool {
+	return func(m *message) bool { return len(m.payload) > maxBytes && matches(m) }
+}
+
+// matchBehindLarge is matchLarge as TCP shows it: every later message of a connection waits behind the large one.
+func matchBehindLarge(matches func(*message) bool, maxBytes int) func(*message) bool {
+	type connection struct {
+		sender   *process
+		receiver *node
+		channel  host.Channel
+	}
+	isBlocked, isLarge := map[connection]bool{}, matchLarge(matches, maxBytes)
+	return func(m *message) bool {
+		key := connection{m.sender, m.receiver, m.connection}
+		if isLarge(m) {
+			isBlocked[key] = true
+		}
+		return isBlocked[key]
+	}
+}
+
 // addFault activates fault, and returns an idempotent function that ends it.
 func (n *network) addFault(fault *linkFault) (heal func()) {
 	n.faults = append(n.faults, fault)
@@ -89,6 +111,9 @@ func (n *network) removeAllFaults() {
 
 // send runs when m leaves its process.
 func (n *network) send(m *message) {
+	if m.channel != host.ChannelControl && m.channel != host.ChannelReplication && m.channel != host.ChannelRequest {
+		m.sender.nonLogBytes += int64(len(m.payload))
+	}
 	if link := n.uplinks[m.sender.node.index]; link != nil && m.receiver != m.sender.node && m.receiver.process != nil {
 		link.enqueueMessage(m)
 	} else {

@@ -57,6 +57,8 @@ type process struct {
 	sockets sockets
 
 	isStopped, hasLostSendBuffers bool
+	// nonLogBytes is the result of engine.Config.GetNonLogBytes.
+	nonLogBytes int64
 }
 
 type timedState struct {
@@ -111,7 +113,7 @@ func (p *process) openDataPlane() (err error) {
 	}
 	p.engine, err = p.machines.OpenEngine(p.engineHost, engine.Config{
 		Link: observedLink{p.machines.Control, p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
-		Options: p.simulation.config.engine, Telemetry: p.telemetry,
+		Options: p.simulation.config.engine, Telemetry: p.telemetry, GetNonLogBytes: func() int64 { return p.nonLogBytes },
 	})
 	p.machines.ConnectViews(p.gatewayHost, p.setEngineView, p.gateway.SetView)
 	p.admission.Gateway = p.gateway

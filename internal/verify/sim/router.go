@@ -49,8 +49,7 @@ func (p *process) routeRequests(leader *node, payload []byte) (*node, []byte) {
 
 // findRouter returns the node whose router has the stream of a request or reply batch, or nil.
 func (s *simulation) findRouter(channel host.Channel, payload []byte) *node {
-	if !s.config.hasRouters || (channel != host.ChannelRequest && channel != host.ChannelReply) ||
-		forward.IsEpochCheck(payload) {
+	if !s.config.hasRouters || (channel != host.ChannelRequest && channel != host.ChannelReply) || !isBatch(payload) {
 		return nil
 	}
 	stream, _, _ := forward.PeekReplies(payload) // Both kinds of batch start with the stream.
