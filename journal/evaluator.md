@@ -28,3 +28,6 @@ One state had a trap that separate booleans had not. A worker can finish its rea
 
 - The traces of 400 simulator seeds from four ranges have the same SHA-256 as those of the parent commit.
 - `BenchmarkLeaderLoop` at 90,000 writes/s, alternated on a busy shared machine: 8 allocations a write before and after. The loop took 2.9, 3.0 and 2.5 µs before, and 3.1, 3.0 and 2.8 µs after. The runs of one build differ by more than the builds do.
+- `mutate` still catches the two safeguards of expiry that moved. It caught nothing for `hint_table_is_not_fenced`, whose text had changed. The simulator test that used to catch it also passes without that safeguard
+  at the parent commit, so the gap was older. `TestHintForAFencedTableIsIgnored` now catches it.
+- No test of the package noticed the removal of the check in `finishReading`. `TestReadThatFinishesAfterAbandonLogsNothing` does.

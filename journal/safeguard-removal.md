@@ -182,7 +182,7 @@ only a directed test notices.
 | `hint_key_is_unchanged` | `serializability` | HintForChangedKeyIsIgnored |
 | `hint_is_of_this_epoch` | none | HintFromALaterEpochIsIgnored |
 | `hint_follows_merge` | none | HintFromBeforeHintsWereEnabledIsIgnored, HintFromBeforeMergeIsIgnored |
-| `hint_table_is_not_fenced` | none | AfterReadIgnoresHintFromBeforeMerge |
+| `hint_table_is_not_fenced` | none | HintForAFencedTableIsIgnored |
 | `hint_has_value` | `serializability` | none |
 | `hint_names_table` | none | HintForDroppedTableIsIgnored |
 | `shard_carries_epoch` | none | ShardOfAnEndedEpochIsIgnored |

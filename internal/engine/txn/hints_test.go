@@ -194,3 +194,15 @@ func TestKeysAreSpreadOverTheReplicasThatAnswer(t *testing.T) {
 	_, thirdReadCount = readKeys(true)
 	require.InEpsilon(t, keyCount/3, thirdReadCount, 0.3)
 }
+
+// The filter does not see merged writes, so it cannot show that a row of a fenced table is unchanged.
+func TestHintForAFencedTableIsIgnored(t *testing.T) {
+	f := newFixture(t)
+	f.enableHints()
+	f.write(newOperation(api.OpPut, "k", "5"))
+	f.applyAll()
+	f.hints = newHints(f.store.GetApplied(), forward.Hint{Value: hintedValue})
+	require.Equal(t, hintedValue.Data, f.commitBatch(f.prefetch(newGet("k"))).Value)
+	f.sequencer.Hints.setState(1, []api.TableID{1})
+	require.Equal(t, "5", string(f.commitBatch(f.prefetch(newGet("k"))).Value))
+}
