@@ -14,7 +14,7 @@ A strict receipt is never above it, so a strict write costs one comparison in th
 |---|---|
 | Refuse or delay weak writes | Rejected: `ASYNC` exists for the time when replication is stuck |
 | Drop the oldest | Rejected: one user would evict another's writes |
-| Do not retain the new write, and remember the highest such index | Chosen. The list is incomplete only if that index is lost |
+| Do not retain the new write, and remember the highest such index | Chosen. The list is incomplete only if that index is lost. [F297](bugs/f297-incomplete-list.md) has since limited this to writes on a second disk |
 
 ## Knowing that a list is complete
 
@@ -64,7 +64,7 @@ Writes to a single key remain serial.
 
 A client whose reply was lost can get its receipt from `AWAIT`, `OUTCOME` or `CANCEL`, through a gateway that never saw the operations. The list then lacked that write and could say that it was complete.
 Such a reply now waits for its gateway's record like any other, and the gateway reports the position. Calling every such list incomplete would have been simpler, but usually another gateway has the write.
-So only a position without a record becomes a gap, which names it.
+So only a position without a record became a gap, which named it. Since F297 it is listed as an abridged write.
 
 ## Measurements
 
@@ -92,4 +92,4 @@ A retained write of 300 bytes costs the gateway one allocation of about 600 byte
 ## Not covered
 
 - A loss record that a restore creates, or the torn log of one of two data nodes, has no list, and says so.
-- Writes through the leader's own client port end with it. Only routers make a list complete when the leader's machine is destroyed.
+- Until [F297](bugs/f297-incomplete-list.md) added the mirror, writes through the leader's own client port ended with it.

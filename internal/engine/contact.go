@@ -37,6 +37,7 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 		StaleIndex:  max(horizon.StaleIndex, ages.marks.GetStaleIndex()),
 		WriteOutage: l.outage.cause,
 
+		ReplicatedIndex:       l.findReplicatedIndex(),
 		HasInteractiveClients: now < l.interactiveUntil,
 		HasParallelReads:      l.engine.config.Options.ParallelReads && !l.engine.config.Options.TrustClocks,
 	}

@@ -122,7 +122,10 @@ func TestOrphanedWriteIsMergedWhenItsLeaderReturns(t *testing.T) {
 	s.electLeader(s.c, s.a, s.b)
 	s.requireReceipt(s.submitPut(allRule, "k", "1"), allRule)
 	s.c.isIsolated = true
+	s.gatewayState = new(*s.replicated.State)
+	s.gatewayState.ClusterVersion = api.ClusterVersion4 // The script has no second gateway that could be the mirror.
 	orphan := s.requireReceipt(s.submitPut(asyncRule, "k", "2"), asyncRule)
+	s.gatewayState = nil
 	s.electLeader(s.a, s.b)
 	s.runFor(time.Second)
 	require.True(t, s.a.engine.GetLeaderStatus().Awaited[orphan.Position.Epoch].Contains(s.c.view.Self))

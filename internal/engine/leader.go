@@ -46,6 +46,7 @@ type leader struct {
 	tracker    *commit.Tracker
 	merger     *merge.Merger
 	recipients recipientSet
+	mirrors    mirrorSelector
 	names      memberNames
 
 	// inheritance is nil once it is resolved. Until then the leader logs nothing, and only lets replicas catch up.
@@ -134,6 +135,7 @@ func (l *leader) setState(now host.Time, state *metadata.State) {
 	l.engine.config.Telemetry.SetState(state)
 	l.grants.SetState(state)
 	l.recipients.setState(state)
+	l.mirrors.setState(state)
 	l.merger.SetState(state)
 	l.sequencer.SetState(state, l.merger.GetAwaited)
 	l.engine.sender.SetProgress(l.progress, l.monitor.GetShortestTimeout())

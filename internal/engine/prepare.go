@@ -9,7 +9,7 @@ import (
 // Prepare implements host.Preparer. It decodes a request batch and, on a serving leader, does the part of its
 // sequencing that depends on no other request.
 func (e *Engine) Prepare(from api.NodeID, channel host.Channel, payload []byte) (receive func()) {
-	if channel != host.ChannelRequest {
+	if channel != host.ChannelRequest || forward.IsMirror(payload) {
 		return nil
 	}
 	decoded, err := forward.DecodeRequests(payload)
@@ -45,6 +45,9 @@ func (e *Engine) receiveRequests(from api.NodeID, payload []byte) error {
 	if forward.IsPathProbe(payload) {
 		return e.receivePathProbe(from, payload)
 	}
+	if forward.IsMirror(payload) {
+		return e.receiveMirrorAnswer(from, payload)
+	}
 	decoded, err := forward.DecodeRequests(payload)
 	if err == nil {
 		e.acceptBatch(from, newQueuedBatch(&decoded, len(payload)))
@@ -64,6 +67,9 @@ func (e *Engine) acceptBatch(from api.NodeID, batch *queuedBatch) {
 		return
 	}
 	l.paths.recordBatch(now, from, &batch.RequestBatch)
+	if len(batch.MirroredWrites) > 0 {
+		l.forwardMirroredWrites(now, l.streams.findStream(from, batch.Stream), &batch.RequestBatch)
+	}
 	l.progress.CountRequestBytes(from, batch.bytes)
 	l.recordArrival(from, &batch.RequestBatch)
 	if batch.HasServedInteractive {

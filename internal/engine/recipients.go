@@ -72,25 +72,37 @@ func (set *recipientSet) setState(state *metadata.State) {
 	set.proposed = nil
 }
 
-// findRecipient returns the recipient that stands for the gateway of s. It adds one if there is none, or returns
-// nil if the user has no entry left.
-func (set *recipientSet) findRecipient(s *stream, state *metadata.State) *recipient {
-	id := s.reply.Stream
+// describeGateway returns the entry for the gateway of a stream whose batches come from node.
+func describeGateway(node api.NodeID, id forward.StreamID, user string, state *metadata.State) metadata.Gateway {
 	gateway := metadata.Gateway{GatewayID: metadata.GatewayID{Node: api.NoNode, Router: id.Router, Run: id.Run}}
 	if id.Router == 0 {
-		gateway.Node, gateway.NodeName = s.node, state.GetNodeName(s.node)
+		gateway.Node, gateway.NodeName = node, state.GetNodeName(node)
 	} else {
-		gateway.User = s.user
+		gateway.User = user
 	}
-	isOverLimit := id.Router != 0 && set.userCounts[s.user] >= max(maxRecipientCount-len(set.list), 1)
+	return gateway
+}
+
+func (s *stream) describeGateway(state *metadata.State) metadata.Gateway {
+	return describeGateway(s.node, s.reply.Stream, s.user, state)
+}
+
+// requireRecipient returns the recipient that stands for gateway, and keeps it until lastIndex is safe. It adds one if
+// there is none, or returns nil if the user has no entry left.
+func (set *recipientSet) requireRecipient(now host.Time, gateway metadata.Gateway, lastIndex uint64) *recipient {
 	r := set.byID[gateway.GatewayID]
-	if r == nil && !isOverLimit {
+	if r == nil {
+		if gateway.Router != 0 && set.userCounts[gateway.User] >= max(maxRecipientCount-len(set.list), 1) {
+			return nil
+		}
 		r = &recipient{Gateway: gateway}
 		set.byID[gateway.GatewayID] = r
 		set.userCounts[gateway.User]++
 		set.list = append(set.list, r)
 		set.isChanged = true
 	}
+	r.lastIndex = max(r.lastIndex, lastIndex)
+	r.neededAt = now
 	return r
 }
 
@@ -127,7 +139,8 @@ func (set *recipientSet) advance(now host.Time, safeIndex uint64) {
 }
 
 // holdUnrecorded moves the unsafe receipts of an unrecorded gateway out of the stream's next reply, and returns them
-// once they may leave. Like any receipt, they are released only under the lease.
+// once they may leave. Like any receipt, they are released only under the lease. A gateway that needs a mirror gets
+// them at once, because it delays them itself until confirmMirroredWrites has seen the mirror recorded.
 func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 	held, safeIndex := &s.unrecorded, l.grants.GetReleasedIndex()
 	if len(held.responses) == 0 {
@@ -136,6 +149,8 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 		s.reply.Responses = append(s.reply.Responses, held.responses...)
 		held.responses = held.responses[:0]
 	}
+	s.reply.Retention.NeedsMirror = l.needsMirror(s)
+	l.confirmMirroredWrites(now, s)
 	var lastIndex uint64
 	if s.weakIndex > safeIndex && l.grants.NeedsTableGrant() {
 		lastIndex = s.weakIndex // The gateway is then recorded no later than the grant.
@@ -148,12 +163,16 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 	if lastIndex == 0 {
 		return
 	}
-	if r := l.recipients.findRecipient(s, l.engine.view.State); r != nil {
-		r.lastIndex = max(r.lastIndex, lastIndex)
-		r.neededAt = now
-		if r.isRecorded {
-			return
+	state := l.engine.view.State
+	if s.reply.Retention.NeedsMirror {
+		s.mirror.receiptIndex = max(s.mirror.receiptIndex, lastIndex)
+		if mirror := l.mirrors.selectMirror(now, &l.streams); mirror != nil {
+			l.recipients.requireRecipient(now, mirror.describeGateway(state), lastIndex)
 		}
+		return
+	}
+	if r := l.recipients.requireRecipient(now, s.describeGateway(state), lastIndex); r != nil && r.isRecorded {
+		return
 	}
 	s.reply.Responses = slices.DeleteFunc(s.reply.Responses, func(response api.Response) bool {
 		isUnsafe := response.IsReceiptAbove(l.batcher.epoch, safeIndex)

@@ -16,7 +16,7 @@ import (
 func recordRouter(set *recipientSet, user string, router uint64) *recipient {
 	s := &stream{user: user}
 	s.reply.Stream.Router = router
-	return set.findRecipient(s, &metadata.State{})
+	return set.requireRecipient(1, s.describeGateway(&metadata.State{}), 1)
 }
 
 func TestRoutersOfOtherUsersLeaveAnEntryForEachUser(t *testing.T) {

@@ -39,8 +39,9 @@ type stream struct {
 	lastIndex uint64
 	// weakIndex is txn.Sequencer.WeakIndex of this stream's writes.
 	weakIndex uint64
-	// receivedSequence is the Sequence of the last request batch.
+	// receivedSequence is the Sequence of the last request batch, which arrived at receivedAt.
 	receivedSequence uint64
+	receivedAt       host.Time
 	batches          deque.Deque[*queuedBatch]
 	queuedBytes      int
 	// These count the first batches that have passed txn.Sequencer's OpenBatch, Prefetch and Admit. The last two
@@ -64,6 +65,7 @@ type stream struct {
 	// isReplaced says that the stream has ended: it accepts no batch, and its responses are discarded.
 	isReplaced bool
 	unrecorded unrecordedReceipts
+	mirror     streamMirror
 	gate       replyGate
 	credits    streamCredits
 	timeline   stages.Timeline
@@ -89,7 +91,9 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	}
 	s.markReady()
 	s.receivedSequence++
+	s.receivedAt = now
 	s.stateVersion = batch.StateVersion
+	s.reply.Retention.IsEnforced, s.mirror.sharesLeaderMachine = batch.EnforcesRetention, batch.SharesLeaderMachine
 	s.isReplyDue = s.isReplyDue || len(batch.Requests) == 0
 	batch.receivedAt = now
 	if len(batch.Requests) > 0 {

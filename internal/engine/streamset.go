@@ -96,7 +96,7 @@ func (s *stream) markReady() {
 
 func (s *stream) hasUnsentResponses() bool {
 	return len(s.reply.Responses) > 0 || s.gate.hasResponses() || len(s.unrecorded.responses) > 0 ||
-		s.reply.UnconfirmedTag != 0
+		s.reply.UnconfirmedTag != 0 || s.mirror.sentSequence > s.reply.Retention.MirroredSequence
 }
 
 // removeIdle follows the replies of a pass.

@@ -158,8 +158,9 @@ func (g *Gateway) sendBatch(now host.Time) {
 	g.transmitBatch(&forward.RequestBatch{
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version - state.GrantUpdateCount,
 		DeferralCount: s.deferralCount, Requests: g.batch, HasServedInteractive: s.hasServedInteractive,
-		ClusterVersion: state.ClusterVersion,
-		IsUnanswered:   s.isSilentFor(suspectTimeout, now) && state.GetClusterVersion() >= api.ClusterVersion5,
+		ClusterVersion:    state.ClusterVersion,
+		IsUnanswered:      s.isSilentFor(suspectTimeout, now) && state.GetClusterVersion() >= api.ClusterVersion5,
+		EnforcesRetention: state.GetClusterVersion() >= api.ClusterVersion5, MirroredWrites: s.delayed.outgoing,
 	})
 	g.batchTimes.SentAt = g.host.Now()
 	g.batchTimes = new(stages.Batch)

@@ -18,7 +18,8 @@ func TestRetainedWriteHasTheClustersTime(t *testing.T) {
 	f.gateway.SetView(view)
 	request := newPut("k", 0)
 	request.Fingerprint = 1
-	record, err := lostwrite.DecodeRecord(f.gateway.encodeRecord(f.submitRequest(nil, request), &api.Receipt{}))
+	write := f.gateway.describeWrite(f.submitRequest(nil, request), &api.Response{}, true)
+	record, err := lostwrite.DecodeRecord(write.Record)
 	require.NoError(t, err)
 	require.EqualValues(t, 7, record.UnixMillis)
 }

@@ -213,6 +213,7 @@ func New(config Config) *Gateway {
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
 	ownMemory := NewMemory(options.MaxBytes)
 	ownMemory.retained.Limit = cmp.Or(config.Options.MaxRetainedBytes, DefaultMaxRetainedBytes)
+	ownMemory.abridged.Limit = ownMemory.retained.Limit
 	g.memory = cmp.Or(config.Memory, ownMemory)
 	g.decodeValue = config.DecodeValue
 	g.getContact = config.GetContact
@@ -297,6 +298,7 @@ func (g *Gateway) Advance() host.Time {
 	deadline := now + tickInterval
 	if g.hasForwardedCalls() {
 		g.maintainStream(now, probeInterval)
+		g.sendMirroredWrites(now)
 		deadline = min(deadline, g.sendQueued(now))
 		deadline = min(deadline, g.advanceEpochCheck(now))
 		if g.reopenAt > now {
@@ -321,7 +323,8 @@ func (g *Gateway) GetStats() Stats {
 		},
 		InFlightCount: len(g.stream.inFlight), UsedBytes: g.memory.all.GetTotal(),
 		HasContact: g.hasContact, Leader: g.getLeaderHealth(now),
-		RetainedBytes: g.memory.retained.GetTotal(), Contact: g.contact, StaleIndex: g.staleIndex, Self: g.view.Self,
+		RetainedBytes: g.memory.retained.GetTotal() + g.memory.abridged.GetTotal(),
+		Contact:       g.contact, StaleIndex: g.staleIndex, Self: g.view.Self,
 	}
 }
 

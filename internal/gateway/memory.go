@@ -12,8 +12,8 @@ const headroomDivisor = 16
 // Memory bounds the incomplete calls. Large ones get only half of it, so they cannot exclude small ones.
 type Memory struct {
 	all, large fairshare.Budget
-	// retained bounds the retainedWrites, apart from the calls.
-	retained fairshare.Budget
+	// retained and abridged bound the retainedWrites, apart from the calls.
+	retained, abridged fairshare.Budget
 }
 
 // NewMemory returns a budget of maxBytes.
@@ -23,6 +23,7 @@ func NewMemory(maxBytes int) *Memory {
 		large: fairshare.Budget{Limit: maxBytes / 2, HeadroomDivisor: headroomDivisor},
 
 		retained: fairshare.Budget{Limit: DefaultMaxRetainedBytes, HeadroomDivisor: headroomDivisor},
+		abridged: fairshare.Budget{Limit: DefaultMaxRetainedBytes, HeadroomDivisor: headroomDivisor},
 	}
 }
 

@@ -39,14 +39,14 @@ type report struct {
 	sizer          pacing.BatchSizer
 }
 
-// findAwaitedReport returns the first entry that awaits this gateway's report, or nil.
-func (g *Gateway) findAwaitedReport() (awaited *metadata.Gateway) {
+// findDueReport returns the entry of the first epoch for which this gateway must report, or nil.
+func (g *Gateway) findDueReport() (awaited *metadata.Gateway) {
 	id := metadata.GatewayID{Node: g.view.Self, Run: g.view.Run}
 	if g.report.router != 0 {
 		id.Node = api.NoNode
 		id.Router = g.report.router
 	}
-	for _, reporter := range g.view.State.ListReporters() {
+	for _, reporter := range append(g.view.State.ListReporters(), g.listUnawaitedReports(id)...) {
 		isAwaited := reporter.GatewayID == id && reporter.Epoch > g.report.endedEpoch
 		if isAwaited && (awaited == nil || reporter.Epoch < awaited.Epoch) {
 			awaited = &reporter
@@ -55,13 +55,26 @@ func (g *Gateway) findAwaitedReport() (awaited *metadata.Gateway) {
 	return awaited
 }
 
+// listUnawaitedReports returns an entry for each list that this gateway can add to. A list awaits the mirror in place of
+// a gateway on the leader's machine. If that gateway has only been cut off, it still has the values that the mirror may
+// lack. A router has no right to a table that does not await it.
+func (g *Gateway) listUnawaitedReports(id metadata.GatewayID) (entries []metadata.Gateway) {
+	for _, retained := range g.retained {
+		hasRows := retained.writes.Len() > 0 || (g.report.epoch == retained.epoch && len(g.report.rows) > 0)
+		if hasRows && id.Router == 0 && g.view.State.FindLostWriteTable(retained.epoch) != nil {
+			entries = append(entries, metadata.Gateway{Epoch: retained.epoch, GatewayID: id})
+		}
+	}
+	return entries
+}
+
 // advanceReport waits for a serving leader, since no earlier epoch can get a fence after that.
 func (g *Gateway) advanceReport(now host.Time) {
 	r := &g.report
 	if !r.isReviewDue || r.isSending || now < r.sendAt || !g.stream.confirmed || !g.leaderHealth.IsServing {
 		return
 	}
-	reporter := g.findAwaitedReport()
+	reporter := g.findDueReport()
 	if reporter == nil {
 		g.DiscardRetained(g.view.State.Epoch)
 		r.isReviewDue = false
@@ -108,12 +121,12 @@ func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
 
 // appendReportRows converts the first retained write. It decompresses the values, which may outlive their dictionary.
 func (g *Gateway) appendReportRows(retained *retainedWrites) {
-	write := g.popRetained(retained)
-	if write.record == nil {
-		g.report.rows = append(g.report.rows, lostwrite.NewReceiptRow(write.index, write.user))
+	write := retained.popWrite()
+	if write.Record == nil {
+		g.report.rows = append(g.report.rows, lostwrite.NewReceiptRow(write.Index, write.User))
 		return
 	}
-	record, err := lostwrite.DecodeRecord(write.record)
+	record, err := lostwrite.DecodeRecord(write.Record)
 	for i := 0; err == nil && g.decodeValue != nil && i < len(record.Operations); i++ {
 		value, decodeErr := g.decodeValue(record.Operations[i].Value)
 		record.Operations[i].Value = value
@@ -123,11 +136,11 @@ func (g *Gateway) appendReportRows(retained *retainedWrites) {
 	}
 	if err != nil {
 		g.host.Logger().Error("cannot report a write that may be lost",
-			"position", api.Position{Epoch: retained.epoch, Index: write.index}, "error", err)
-		retained.omittedIndex = max(retained.omittedIndex, write.index)
+			"position", api.Position{Epoch: retained.epoch, Index: write.Index}, "error", err)
+		retained.recordOmission(write.Index)
 		return
 	}
-	g.report.rows = lostwrite.AppendRows(g.report.rows, write.index, write.user, &record)
+	g.report.rows = lostwrite.AppendRows(g.report.rows, write.Index, write.User, &record)
 }
 
 func (g *Gateway) finishReportCall(call *Call) {

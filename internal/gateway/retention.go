@@ -7,19 +7,29 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/host"
 )
 
+// A gateway retains each write that it acknowledges above the safe index, so that report.go can list it after a loss.
+// Replication can be stuck for much longer than memory lasts, so retainWrite gives up the least valuable data first:
+//
+//  1. The writes that a second machine has stored. Only the loss of both disks loses one, and the report then says that
+//     it is incomplete.
+//  2. The values of further writes. Such an abridged write is still listed, but cannot be resubmitted.
+//  3. Time: if not even that fits, the receipt waits, as receipts.go describes.
+
 const (
-	// DefaultMaxRetainedBytes bounds the retained writes of one node or router.
+	// DefaultMaxRetainedBytes bounds the retained writes of one node or router, and separately the abridged ones.
 	DefaultMaxRetainedBytes = 64 << 20
 	// retainedOverheadBytes approximates the memory of a retained write beyond its record.
 	retainedOverheadBytes = 64
 )
 
-// retainedWrites holds the writes of one epoch that this gateway has acknowledged, and that may be above the safe
-// index. report.go stores them if the epoch ends with a fence.
+// retainedWrites holds the writes of one epoch that this gateway has acknowledged or mirrors, and that may be above the
+// safe index. report.go stores them if the epoch ends with a fence.
 type retainedWrites struct {
 	epoch uint64
 	// writes is in order of the receipts, which differs from that of the indexes between scopes.
@@ -29,14 +39,32 @@ type retainedWrites struct {
 }
 
 type retainedWrite struct {
-	index uint64
-	user  string
-	// record is a lostwrite.Record whose values are in their stored forms. It is nil if the receipt answered an AWAIT,
-	// an OUTCOME or a CANCEL.
-	record []byte
+	forward.RetainedWrite
+	// budget is charged for the write.
+	budget *fairshare.Budget
 }
 
-func (w *retainedWrite) getMemoryBytes() int { return cap(w.record) + retainedOverheadBytes }
+func (w *retainedWrite) getOwner() fairshare.Owner { return fairshare.Owner{User: w.User} }
+
+func (w *retainedWrite) getMemoryBytes() int { return cap(w.Record) + retainedOverheadBytes }
+
+// tryAdd reports whether budget had the memory for write.
+func (r *retainedWrites) tryAdd(write forward.RetainedWrite, budget *fairshare.Budget) bool {
+	charged := retainedWrite{write, budget}
+	if !budget.TryAcquire(charged.getOwner(), charged.getMemoryBytes(), 0) {
+		return false
+	}
+	r.writes.PushBack(charged)
+	return true
+}
+
+func (r *retainedWrites) popWrite() forward.RetainedWrite {
+	write := r.writes.PopFront()
+	write.budget.Release(write.getOwner(), write.getMemoryBytes())
+	return write.RetainedWrite
+}
+
+func (r *retainedWrites) recordOmission(index uint64) { r.omittedIndex = max(r.omittedIndex, index) }
 
 // findRetained returns the writes of epoch. It adds an empty element to g.retained if there is none.
 func (g *Gateway) findRetained(epoch uint64) *retainedWrites {
@@ -57,47 +85,56 @@ func (g *Gateway) readClusterTime() time.Time {
 	return g.view.Time.GetUpperBound(g.host.Now())
 }
 
-func (g *Gateway) encodeRecord(call *Call, receipt *api.Receipt) []byte {
+// describeWrite returns what call knows of the write that response acknowledges. An OUTCOME or a CANCEL knows its ID,
+// and an AWAIT only its position.
+func (g *Gateway) describeWrite(call *Call, response *api.Response, mayAbridge bool) forward.RetainedWrite {
 	request := &call.Request
-	record := lostwrite.Record{
-		UnixMillis: g.readClusterTime().UnixMilli(), ID: request.ID, IDText: g.ids.getText(call),
-		IsGenerated: call.idSerial != 0, Fingerprint: request.Fingerprint, Scope: request.Scope, Rule: receipt.Rule,
-		Operations: request.Operations, Results: receipt.Results,
+	write := forward.RetainedWrite{Index: response.GetAcknowledged().Index, User: request.User}
+	if call.isWrite() || (mayAbridge && request.Kind.HasIdentity()) {
+		record := lostwrite.Record{
+			UnixMillis: g.readClusterTime().UnixMilli(), ID: request.ID, IDText: g.ids.getText(call),
+			IsGenerated: call.idSerial != 0, Fingerprint: request.Fingerprint, Scope: request.Scope,
+			Rule: response.Receipt.Rule, Operations: request.Operations, Results: response.Receipt.Results,
+			IsAbridged: !call.isWrite(),
+		}
+		write.Record = record.Encode()
 	}
-	return record.Encode()
-}
-
-// retainWrite precedes the completion of call with response. At the memory limit the write is acknowledged
-// nevertheless, and a report then says that it is incomplete.
-func (g *Gateway) retainWrite(call *Call, response *api.Response) {
-	position := response.GetAcknowledged()
-	retained := g.findRetained(position.Epoch)
-	write := retainedWrite{index: position.Index, user: call.Request.User}
-	if call.isWrite() {
-		write.record = g.encodeRecord(call, &response.Receipt)
-	}
-	if g.memory.retained.TryAcquire(fairshare.Owner{User: write.user}, write.getMemoryBytes(), 0) {
-		retained.writes.PushBack(write)
-		return
-	}
-	g.host.CountEvent("gateway_write_not_retained")
-	retained.omittedIndex = max(retained.omittedIndex, write.index)
-}
-
-func (g *Gateway) popRetained(retained *retainedWrites) retainedWrite {
-	write := retained.writes.PopFront()
-	g.memory.retained.Release(fairshare.Owner{User: write.user}, write.getMemoryBytes())
 	return write
 }
 
-// releaseSafeWrites follows a reply of the current epoch's leader.
+// retainWrite reports whether the receipt of write, which is of the current epoch, may leave as far as this gateway's
+// memory is concerned. replicatedIndex is forward.Contact.ReplicatedIndex.
+func (g *Gateway) retainWrite(write forward.RetainedWrite, replicatedIndex uint64) bool {
+	retained := g.findRetained(g.view.State.Epoch)
+	for !retained.tryAdd(write, &g.memory.retained) {
+		switch {
+		case write.Index <= replicatedIndex:
+			g.host.CountEvent("gateway_write_not_retained")
+			retained.recordOmission(write.Index)
+			return true
+		case retained.writes.Len() > 0 && retained.writes.Front().Index <= replicatedIndex:
+			g.host.CountEvent("gateway_write_not_retained")
+			retained.recordOmission(retained.popWrite().Index)
+		default:
+			write.Record = lostwrite.AbridgeRecord(write.Record)
+			isRetained := retained.tryAdd(write, &g.memory.abridged)
+			if isRetained {
+				g.host.CountEvent("gateway_write_abridged")
+			}
+			return isRetained
+		}
+	}
+	return true
+}
+
+// releaseSafeWrites follows a message of the current epoch's leader.
 func (g *Gateway) releaseSafeWrites(safeIndex uint64) {
 	for _, retained := range g.retained {
 		if retained.epoch != g.view.State.Epoch {
 			continue
 		}
-		for retained.writes.Len() > 0 && retained.writes.Front().index <= safeIndex {
-			g.popRetained(retained)
+		for retained.writes.Len() > 0 && retained.writes.Front().Index <= safeIndex {
+			retained.popWrite()
 		}
 		if retained.omittedIndex <= safeIndex {
 			retained.omittedIndex = 0
@@ -105,11 +142,33 @@ func (g *Gateway) releaseSafeWrites(safeIndex uint64) {
 	}
 }
 
+// receiveMirror retains the writes of a gateway on the leader's machine. It answers only while their epoch is the
+// current one, because the report of an ended epoch may already be complete.
+func (g *Gateway) receiveMirror(from api.NodeID, payload []byte) {
+	message, err := forward.DecodeMirror(payload)
+	if err != nil {
+		g.host.Logger().Error("dropped the writes to mirror", "from", from, "error", err)
+		return
+	}
+	if g.view.State == nil || g.view.State.Epoch != message.Epoch {
+		return
+	}
+	g.releaseSafeWrites(message.SafeIndex)
+	for _, write := range message.Writes {
+		write.Record = slices.Clone(write.Record) // It must not keep the whole payload in memory.
+		if !g.retainWrite(write, message.ReplicatedIndex) {
+			return // The leader turns to another node.
+		}
+	}
+	message.MirrorRun, message.Writes = g.view.Run, nil
+	g.host.Send(from, host.ChannelRequest, forward.EncodeMirror(&message))
+}
+
 // DiscardRetained releases the memory of the writes of the epochs before endEpoch.
 func (g *Gateway) DiscardRetained(endEpoch uint64) {
 	g.retained = slices.DeleteFunc(g.retained, func(retained *retainedWrites) bool {
 		for retained.epoch < endEpoch && retained.writes.Len() > 0 {
-			g.popRetained(retained)
+			retained.popWrite()
 		}
 		return retained.epoch < endEpoch
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/lostwrite"
+	"github.com/tervola/quorate/internal/host"
 )
 
 func TestOnlyReceiptsAboveTheSafeIndexUseMemory(t *testing.T) {
@@ -49,7 +50,19 @@ func TestRetainedWriteHasTheSumsOfItsReceipt(t *testing.T) {
 	receipt := api.Receipt{Position: api.Position{Epoch: 1, Index: 7}, Results: []int64{42}}
 	f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Receipt: receipt})
 	f.requireSuccess(call)
-	record, err := lostwrite.DecodeRecord(f.gateway.findRetained(1).writes.Front().record)
+	record, err := lostwrite.DecodeRecord(f.gateway.findRetained(1).writes.Front().Record)
 	require.NoError(t, err)
 	require.Equal(t, receipt.Results, record.Results)
+}
+
+// The gateway may already have ended its report of the earlier epoch.
+func TestGatewayMirrorsOnlyWritesOfItsCurrentEpoch(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.setLeader(2)
+	for epoch, expectedAnswerCount := range []int{1: 0, 2: 1, 3: 0} {
+		message := forward.Mirror{Epoch: uint64(epoch), Writes: []forward.RetainedWrite{{Index: 5}}}
+		f.gateway.Receive(1, host.ChannelReply, forward.EncodeMirror(&message))
+		require.Len(t, f.host.TakeSent(), expectedAnswerCount)
+	}
+	require.Equal(t, retainedOverheadBytes, f.gateway.GetStats().RetainedBytes)
 }

@@ -51,6 +51,7 @@ type stream struct {
 	windowBytes   int
 	orderCheck    orderCheck
 	epochCheck    epochCheck
+	delayed       delayedReceipts
 	deferralCount uint64 // As in forward.RequestBatch.
 	// hasServedInteractive says that this gateway has answered a client without a pipeline since its last batch.
 	// hasInteractiveClients, from the last reply, says that some gateway recently has.
@@ -138,6 +139,10 @@ func (g *Gateway) Receive(from api.NodeID, _ host.Channel, payload []byte) {
 		g.receiveEpochCheck(from, payload)
 		return
 	}
+	if forward.IsMirror(payload) {
+		g.receiveMirror(from, payload)
+		return
+	}
 	batch, err := forward.DecodeRepliesInto(payload, g.responses)
 	if err != nil {
 		// The next reply reveals the gap.
@@ -188,6 +193,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s.epochCheck.isEnabled = batch.Contact.HasParallelReads
 	s.epochCheck.unconfirmedTag = batch.UnconfirmedTag
 	g.releaseConfirmedReads(now)
+	g.releaseDelayedReceipts(batch, now)
 	runs, arrivedAt := stages.RunCursor{Runs: batch.Runs}, g.getArrivalTime()
 	for i := range batch.Responses {
 		response, leaderStages := &batch.Responses[i], runs.Next()
@@ -203,10 +209,9 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 		case response.IsDeferred():
 			s.removeCall(call)
 			g.requeueDeferred(call, response, now)
+		case response.IsReceiptAbove(batch.Contact.Position.Epoch, batch.Contact.SafeIndex):
+			g.acceptUnsafeReceipt(call, response, batch, now)
 		default:
-			if response.IsReceiptAbove(batch.Contact.Position.Epoch, batch.Contact.SafeIndex) {
-				g.retainWrite(call, response)
-			}
 			g.finishAttempt(call, response, now)
 		}
 	}

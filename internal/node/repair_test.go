@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,9 +17,11 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/router"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
@@ -54,6 +58,25 @@ func waitUntilTrimmed(n *testNode) {
 	}, testTimeout, pollInterval)
 }
 
+// startRouter returns a router of seed's cluster, which supports the commands of a testNode and stopNodes.
+func startRouter(seed *testNode) *testNode {
+	ctx, cancel := context.WithCancel(context.Background())
+	r, result := &testNode{t: seed.t, cancel: cancel}, make(chan error, 1)
+	r.member.ClientAddress, r.member.HTTPAddress = loopbacktest.ReserveAddress(r.t), loopbacktest.ReserveAddress(r.t)
+	r.result = result
+	options := router.Options{
+		ListenAddress: r.member.ClientAddress, HTTPAddress: r.member.HTTPAddress,
+		NodeAddresses: []string{seed.member.ClientAddress}, Logger: seed.options.Logger,
+	}
+	go func() { result <- router.Run(ctx, options) }()
+	r.t.Cleanup(func() { stopNodes(r) })
+	require.Eventually(r.t, func() bool {
+		status, _ := r.fetchPage("/readyz")
+		return status == http.StatusOK
+	}, testTimeout, pollInterval)
+	return r
+}
+
 // createFencedImage gives the holder a store with tables and blob files, and a trimmed log of several segments.
 func createFencedImage(t *testing.T) *fencedImage {
 	nodes := configureNodes(t, fencedNames...)
@@ -68,18 +91,19 @@ func createFencedImage(t *testing.T) *fencedImage {
 	others := slices.DeleteFunc(slices.Clone(nodes), func(n *testNode) bool { return n == leader })
 	leader.writeRows(0, rowCount, "all")
 	waitUntilTrimmed(leader)
+	writer := startRouter(leader) // The leader's own gateway would wait for a mirror.
 	require.Eventually(t, func() bool {
-		leader.writeRows(0, 1, "async")
+		writer.writeRows(0, 1, "async")
 		return leader.getMetric("quorate_grants") > 1
 	}, testTimeout, pollInterval)
 	stopNodes(others...)
 	image := &fencedImage{directories: map[string]string{}, holder: leader.member.Name}
 	for index := rowCount; index < rowCount+orphanCount; index++ {
-		position, err := api.ParsePosition(leader.writeRows(index, index+1, "async"))
+		position, err := api.ParsePosition(writer.writeRows(index, index+1, "async"))
 		require.NoError(t, err)
 		image.positions = append(image.positions, position)
 	}
-	stopNodes(leader)
+	stopNodes(writer, leader)
 	startNodes(others...)
 	others[0].waitForMetric("quorate_fences", 1)
 	stopNodes(others...)

@@ -57,6 +57,8 @@ type leaderDial struct {
 	endedAt host.Time
 	// relayAt is when a replica takes the place of a missing node.
 	relayAt host.Time
+	// isLocal says that the leader runs on this router's machine.
+	isLocal bool
 }
 
 func (r *Router) newUserGateway(p *pool) *userGateway {
@@ -80,6 +82,7 @@ func (l *userGateway) Send(to api.NodeID, _ host.Channel, parts ...[]byte) {
 
 func (l *userGateway) sendBatch(batch *forward.RequestBatch) {
 	if l.path != nil {
+		batch.SharesLeaderMachine = batch.EnforcesRetention && l.leader != nil && l.leader.isLocal
 		l.path.link.enqueueBatch(batch)
 		l.path.link.flush()
 	}
@@ -264,6 +267,7 @@ func (l *userGateway) dialLeader(member *metadata.Member, relayAt host.Time) {
 		}
 		p.router.loop.Post(func() {
 			dial.node = node
+			dial.isLocal = node != nil && node.link.connection.isLocal()
 			dial.endedAt = l.Now()
 			if node != nil && l.leader != dial {
 				node.close(errUnneeded)

@@ -4,9 +4,9 @@
 
 | Claim | Verdict | Test |
 |---|---|---|
-| A write that no disk holds is lost | Stands. A gateway keeps weak writes for the list, but only in memory, and cannot commit them again without breaking the order of the writes that followed | `TestKnownBugF91F94LostWriteOfTheLeadersOwnClientIsReadButNotListed` |
-| The list lacks the writes of the lost leader's own clients | Stands. Only the client has a copy, since `ASYNC` waits for no other process. The list says that it is incomplete | The same |
-| A rollback of the only holder is silent | Refuted for a write whose gateway or replica survives (F10, F11). It stands if the gateway was the holder itself: every process then has the state of a crash before the write. Only a `possible` record after every crash of such a leader would cover it | `TestKnownBugF91RollbackOfTheOnlyHolderAndGatewayLeavesNoRecord` |
+| A write that no disk holds is lost | Stands. A gateway keeps weak writes for the list, but only in memory, and cannot commit them again without breaking the order of the writes that followed | `TestKnownBugF94WeakWriteIsReadBeforeItIsLost` |
+| The list lacks the writes of the lost leader's own clients | **Refuted later, and fixed as [F297](f297-incomplete-list.md).** The argument was that `ASYNC` waits for no other process, which had been false since F19 | `TestLostWriteOfTheLeadersOwnClientIsListed` |
+| A rollback of the only holder is silent | Refuted for a write whose gateway or replica survives (F10, F11). It stood if the gateway was the holder itself, until F297 gave that gateway a mirror | `TestRollbackOfTheOnlyHolderAndGatewayLeavesALossRecord` |
 | A `MAJORITY CLUSTER` write is lost on three nodes if one holder is wiped and the other returns as a recent image | Stands: no copy remains. These are two faulty disks, where three data nodes tolerate one | `TestImageAndWipeLeaveALossRecord` |
 | That loss must be silent | **Refuted, and fixed** | The same |
 
@@ -50,3 +50,5 @@ Let a1 lead with an `ASYNC` grant, and let nothing that it sends from time *t* o
 
 Every disk, every running process and every message between them is the same in both. So a record in the second is one in the first: after every crash of a leader that has served weak writes to its own clients. To tell them apart, a second machine must know of each write before its receipt, which is what a router provides.
 The same two executions, with the disk destroyed, show that the list cannot have that write.
+
+Since cluster version 5 a second machine does know: see [F297](f297-incomplete-list.md).

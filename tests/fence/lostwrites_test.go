@@ -266,3 +266,29 @@ func (f *lossFixture) checkResubmission() {
 	}
 	f.requireOutcome("alice", "deleted", "lost")
 }
+
+func TestLostWritesOfTheLeadersOwnClientAreListedAndResubmitted(t *testing.T) {
+	f := startLossFixture(t)
+	nodes := f.cluster.GetManifest().GetDataNodes()
+	leader := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == f.leader })]
+	f.alice, f.bob = f.connectUser("alice", leader.ClientAddress), f.connectUser("bob", leader.ClientAddress)
+	f.stallLog()
+	value := strings.Repeat("compressible", 100)
+	f.commitLostWrite(f.alice, "first", newPut("first", value))
+	f.commitLostWrite(f.bob, "second", newPut("second", "2"))
+	require.NoError(t, f.cluster.InjectFault("wipe", f.leader))
+	f.waitForCompleteList()
+	f.runCommand("admin", "node", "declare-lost", f.leader, "--yes")
+	waitForStatus(t, f.admin, func(status client.Status) bool { return len(status.Fences) == 0 })
+
+	list := f.waitForCompleteList()
+	require.Len(t, list.Writes, len(f.ids))
+	for i, write := range list.Writes {
+		require.Equal(t, f.positions[i], write.Position)
+		require.Equal(t, f.ids[i], string(write.ID))
+		require.Equal(t, []string{"alice", "bob"}[i], write.User)
+	}
+	_, err := f.admin.ResubmitLostWrites(t.Context(), f.epoch, "")
+	require.NoError(t, err)
+	f.requireValue("first", value)
+}

@@ -43,8 +43,15 @@ func (r report) addLostWrites(list *client.LostWrites) {
 		for i := range write.Operations {
 			operations = append(operations, formatLostOperation(&write.Operations[i]))
 		}
-		r.addRow(write.Position, time.UnixMilli(write.Time).UTC().Format("2006-01-02T15:04:05.000Z"), cmp.Or(write.User, "-"),
-			string(write.ID), formatOptionalPosition(write.ResubmittedAt), strings.Join(operations, "; "))
+		if write.Abridged {
+			operations = append(operations, "(abridged)")
+		}
+		receiptTime := "-"
+		if write.Time != 0 {
+			receiptTime = time.UnixMilli(write.Time).UTC().Format("2006-01-02T15:04:05.000Z")
+		}
+		r.addRow(write.Position, receiptTime, cmp.Or(write.User, "-"), cmp.Or(string(write.ID), "-"),
+			formatOptionalPosition(write.ResubmittedAt), strings.Join(operations, "; "))
 	}
 }
 

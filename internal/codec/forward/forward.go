@@ -60,7 +60,14 @@ type RequestBatch struct {
 	IsUnanswered bool
 	// HasServedInteractive says that the gateway has answered a client without a pipeline since its last batch.
 	HasServedInteractive bool
-	Requests             []api.Request
+	// EnforcesRetention says that the gateway follows ReplyBatch.Retention. It needs api.ClusterVersion5, and so do the
+	// next two fields.
+	EnforcesRetention bool
+	// SharesLeaderMachine says that the gateway belongs to a router on the leader's machine.
+	SharesLeaderMachine bool
+	// MirroredWrites holds writes whose receipts had Retention.NeedsMirror.
+	MirroredWrites []RetainedWrite
+	Requests       []api.Request
 	// operations backs the Operations of a decoded batch's Requests.
 	operations []api.Operation
 }
@@ -83,6 +90,7 @@ type ReplyBatch struct {
 	NodeNames *api.NodeNames
 	Reset     bool
 	Contact   Contact
+	Retention Retention
 	Responses []api.Response
 	// Runs holds the leader's stage times for Responses.
 	Runs []stages.Run
@@ -96,6 +104,9 @@ type Contact struct {
 	// SafeIndex ends the part of the log that a majority holds. A gateway retains the writes that it acknowledges above
 	// it.
 	SafeIndex uint64
+	// ReplicatedIndex ends the part of the log that is safe or that a second machine has stored. The loss of the leader
+	// alone loses only later writes, so a gateway may omit no such write from its report.
+	ReplicatedIndex uint64
 	// StaleIndex was the end of the log about the maximum age of an attempt ago.
 	StaleIndex uint64
 	// WriteOutage, unless empty, says why writes cannot commit.

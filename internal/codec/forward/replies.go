@@ -12,7 +12,8 @@ import (
 // A reply batch is encoded as follows.
 //
 //	batch    = version router run number sequence sequenced settled credits position stale_index reserved
-//	            safe_index write_outage flags [unconfirmed_tag] [time] [names] reset response_count response... runs
+//	            safe_index write_outage flags [unconfirmed_tag] [time] [names] [retention] reset response_count
+//	            response... runs
 //	names    = name...                                                                        one for each slot
 //	response = kind tag reserved failed ( error | receipt | read | receipt read )             by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
@@ -27,9 +28,9 @@ const (
 	minRowBytes      = 4
 )
 
-// Only flagParallelReads is followed by unconfirmed_tag, only flagTime by time, and only flagNodeNames by names. Only a
-// leader of release 0.4.0 sends its time, which the decoder skips.
-const flagInteractiveClients, flagParallelReads, flagTime, flagNodeNames byte = 1, 2, 4, 8
+// Each of these but the first announces one of the optional fields, in their order. Only a leader of release 0.4.0
+// sends its time, which the decoder skips.
+const flagInteractiveClients, flagParallelReads, flagTime, flagNodeNames, flagRetention byte = 1, 2, 4, 8, 16
 
 // EstimateResponseSize returns an upper bound on the encoded size of response.
 func EstimateResponseSize(response *api.Response) int {
@@ -97,7 +98,8 @@ func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
 func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 	contact := &batch.Contact
 	buffer = append(buffer, encodeFlag(contact.HasInteractiveClients, flagInteractiveClients)|
-		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(batch.NodeNames != nil, flagNodeNames))
+		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(batch.NodeNames != nil, flagNodeNames)|
+		encodeFlag(batch.Retention.IsEnforced, flagRetention))
 	if contact.HasParallelReads {
 		buffer = wire.AppendUint(buffer, batch.UnconfirmedTag)
 	}
@@ -106,11 +108,14 @@ func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 			buffer = wire.AppendBytes(buffer, name)
 		}
 	}
+	if batch.Retention.IsEnforced {
+		buffer = appendRetention(buffer, batch)
+	}
 	return buffer
 }
 
 func readFlags(reader *wire.Reader, batch *ReplyBatch) {
-	flags := readEnum(reader, flagInteractiveClients|flagParallelReads|flagTime|flagNodeNames)
+	flags := readEnum(reader, flagInteractiveClients|flagParallelReads|flagTime|flagNodeNames|flagRetention)
 	batch.Contact.HasInteractiveClients = flags&flagInteractiveClients != 0
 	batch.Contact.HasParallelReads = flags&flagParallelReads != 0
 	if batch.Contact.HasParallelReads {
@@ -124,6 +129,9 @@ func readFlags(reader *wire.Reader, batch *ReplyBatch) {
 		for node := range batch.NodeNames {
 			batch.NodeNames[node] = string(reader.Bytes())
 		}
+	}
+	if flags&flagRetention != 0 {
+		readRetention(reader, batch)
 	}
 }
 

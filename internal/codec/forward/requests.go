@@ -14,7 +14,7 @@ import (
 
 // A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
 //
-//	batch     = version router run number epoch sequence state_version deferral_count flags
+//	batch     = version router run number epoch sequence state_version deferral_count flags [writes]
 //	            reserved reserved operation_count request_count request...
 //	request   = kind tag session id[16] user scope credential [author] [identity] ( write | read )      by kind
 //	author    = name credential right table                                 if kind has authorFlag
@@ -44,6 +44,9 @@ const reservedValue uint64 = math.MaxUint64
 
 // flagUnanswered stands for RequestBatch.IsUnanswered.
 const flagUnanswered byte = 4
+
+// Only flagMirroredWrites is followed by writes.
+const flagEnforcesRetention, flagSharesLeaderMachine, flagMirroredWrites byte = 8, 16, 32
 
 // testFormatMarker precedes a batch in api.TestClusterVersion. Another build reads it as an unknown version.
 const testFormatMarker = 0xfe
@@ -83,7 +86,7 @@ func EncodeRequests(batch *RequestBatch) []byte { return AppendRequests(nil, bat
 
 // AppendRequests appends the result of EncodeRequests to buffer.
 func AppendRequests(buffer []byte, batch *RequestBatch) []byte {
-	size, operationCount := maxHeaderBytes, 0
+	size, operationCount := maxHeaderBytes+estimateWritesSize(batch.MirroredWrites), 0
 	for i := range batch.Requests {
 		request := &batch.Requests[i]
 		size += EstimateRequestSize(request)
@@ -98,8 +101,14 @@ func AppendRequests(buffer []byte, batch *RequestBatch) []byte {
 	buffer = appendHeader(buffer, batch.Stream)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
 	flags := encodeFlag(batch.HasServedInteractive, flagServedInteractive) | flagAcceptsNames |
-		encodeFlag(batch.IsUnanswered, flagUnanswered)
+		encodeFlag(batch.IsUnanswered, flagUnanswered) |
+		encodeFlag(batch.EnforcesRetention, flagEnforcesRetention) |
+		encodeFlag(batch.SharesLeaderMachine, flagSharesLeaderMachine) |
+		encodeFlag(len(batch.MirroredWrites) > 0, flagMirroredWrites)
 	buffer = append(wire.AppendUint(buffer, batch.DeferralCount), flags)
+	if len(batch.MirroredWrites) > 0 {
+		buffer = appendRetainedWrites(buffer, batch.MirroredWrites)
+	}
 	buffer = wire.AppendUint(wire.AppendUint(buffer, reservedValue), reservedValue)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
 	for i := range batch.Requests {
@@ -173,9 +182,15 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 		DeferralCount: reader.Uint(),
 	}
 	batch.ClusterVersion = clusterVersion
-	flags := readEnum(reader, flagServedInteractive|flagAcceptsNames|flagUnanswered)
+	flags := readEnum(reader, flagServedInteractive|flagAcceptsNames|flagUnanswered|
+		flagEnforcesRetention|flagSharesLeaderMachine|flagMirroredWrites)
 	batch.HasServedInteractive = flags&flagServedInteractive != 0
 	batch.IsUnanswered = flags&flagUnanswered != 0
+	batch.EnforcesRetention = flags&flagEnforcesRetention != 0
+	batch.SharesLeaderMachine = flags&flagSharesLeaderMachine != 0
+	if flags&flagMirroredWrites != 0 {
+		batch.MirroredWrites = readRetainedWrites(reader)
+	}
 	_, _ = reader.Uint(), reader.Uint() // The reserved fields.
 	operationCount = reader.Count(minOperationBytes)
 	requestCount = reader.Count(minRequestBytes)

@@ -47,6 +47,9 @@ type Write struct {
 	Scope      string           `json:"scope,omitempty"`
 	Rule       string           `json:"rule"`
 	Operations []Operation      `json:"operations"`
+	// Abridged says that the write cannot be resubmitted, because its puts lack their values. If only a query has
+	// acknowledged it, it also lacks Operations, and after an AWAIT it has only Position and the User that asked.
+	Abridged bool `json:"abridged,omitempty"`
 	// ResubmittedAt is the position of the transaction that has repeated the write.
 	ResubmittedAt api.Position `json:"resubmitted_at,omitzero"`
 }

@@ -6,10 +6,10 @@
 //	write chunk  = version part                 the key's suffix is record_hash:u64 chunk_number:u8
 //	receipt      = version                      a chunk's key without a suffix
 //	record       = unix_millis id[16] id_text is_generated fingerprint:u64 scope rule operation_count operation... results:list
-//	               [table_ids:list]
+//	               [table_ids:list [is_abridged]]
 //
 // An operation is encoded as in package forward, with its value uncompressed. The fields in brackets are written from
-// cluster version 4 on.
+// cluster version 4 on, and is_abridged from version 5 on.
 package lostwrite
 
 import (
@@ -49,7 +49,13 @@ type Record struct {
 	Operations []api.Operation
 	// Results holds the sum of each ADD, as in the receipt.
 	Results []int64
+	// IsAbridged says that the puts lack their values, or that only an OUTCOME or a CANCEL has acknowledged the write,
+	// and there are no Operations.
+	IsAbridged bool
 }
+
+// IsOfQuery reports whether the record comes from an OUTCOME or a CANCEL.
+func (r *Record) IsOfQuery() bool { return r.IsAbridged && len(r.Operations) == 0 }
 
 // Encode returns the record with one allocation.
 func (r *Record) Encode() []byte {
@@ -63,7 +69,25 @@ func (r *Record) Encode() []byte {
 	for i := range r.Operations {
 		buffer = forward.AppendOperation(buffer, &r.Operations[i])
 	}
-	return wire.AppendList(buffer, r.Results)
+	buffer = wire.AppendList(buffer, r.Results)
+	if r.IsAbridged {
+		buffer = wire.AppendBool(wire.AppendList[api.TableID](buffer, nil), true)
+	}
+	return buffer
+}
+
+// AbridgeRecord returns an encoded record without its values, and without spare capacity. It returns data itself if
+// that has no value or is invalid.
+func AbridgeRecord(data []byte) []byte {
+	record, err := DecodeRecord(data)
+	if err != nil || !slices.ContainsFunc(record.Operations, func(o api.Operation) bool { return len(o.Value) > 0 }) {
+		return data
+	}
+	for i := range record.Operations {
+		record.Operations[i].Value = nil
+	}
+	record.IsAbridged = true
+	return bytes.Clone(record.Encode())
 }
 
 // DecodeRecord decodes and validates a record. The result aliases data.
@@ -84,8 +108,10 @@ func DecodeRecord(data []byte) (record Record, err error) {
 	if reader.Len() > 0 {
 		wire.ReadList[api.TableID](reader) // A stored record may end with its tables' IDs, which nothing uses.
 	}
+	record.IsAbridged = reader.Len() > 0 && reader.Bool()
 	request := api.Request{Kind: api.KindWrite, Scope: record.Scope, Operations: record.Operations}
-	if request.ValidateStored() != nil || record.ID == (api.RequestID{}) || record.Fingerprint == 0 {
+	isValid := record.IsOfQuery() || (request.ValidateStored() == nil && record.Fingerprint != 0)
+	if !isValid || record.ID == (api.RequestID{}) {
 		reader.Fail()
 	}
 	return record, reader.Err()

@@ -231,6 +231,12 @@ func (f *fanOut) getRoute() FanOut {
 	return [...]FanOut{levelDirect: FanOutDirect, levelStripe: FanOutStripe, levelRotate: FanOutRotate}[f.policy.level]
 }
 
+// IsLinkScarce reports whether the leader's link has no capacity for another copy of each write. The route then saves
+// copies, or has a standing queue. Only a leader may call it.
+func (s *Sender) IsLinkScarce() bool {
+	return s.fanOut.getRoute() != FanOutDirect || s.fanOut.policy.queueDelay > s.fanOut.policy.overloadDelay
+}
+
 // selectRelayed returns the subscribers that are not to be fed directly.
 func (f *fanOut) selectRelayed() api.NodeSet {
 	nodes := f.subscribed & f.links.nodes

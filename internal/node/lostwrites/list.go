@@ -74,10 +74,14 @@ func (t *table) mayRead(user string, write *storedWrite) bool {
 func describeWrite(write *storedWrite, resubmitted *resubmissions) lostlist.Write {
 	described := lostlist.Write{
 		Position: write.position, Time: write.UnixMillis, User: write.user, ID: write.IDText,
-		Scope: string(write.Scope), Rule: write.Rule,
+		Scope: string(write.Scope), Rule: write.Rule, Operations: []lostlist.Operation{}, Abridged: write.IsAbridged,
 	}
 	for i := range write.Operations {
-		described.Operations = append(described.Operations, lostlist.NewOperation(&write.Operations[i]))
+		operation := lostlist.NewOperation(&write.Operations[i])
+		if write.IsAbridged {
+			operation.Value = nil
+		}
+		described.Operations = append(described.Operations, operation)
 	}
 	if repeated := resubmitted.byKey[string(write.encodeResubmissionKey())]; repeated != nil {
 		described.ResubmittedAt = repeated.position

@@ -450,7 +450,7 @@ func TestWritesToDistinctKeysShareAPipelineInTheirOrder(t *testing.T) {
 	require.Equal(t, 2, c.pipelineCount)
 }
 
-func TestReceiptWithoutARecordIsAGapOfItsUser(t *testing.T) {
+func TestReceiptWithoutARecordIsListedForItsUser(t *testing.T) {
 	c := newModelCluster()
 	c.state.Users = []metadata.User{{Name: "alice"}, {Name: "bob", Rights: writeRights}, {Name: "carol"}}
 	c.reportWrite(afterIndex+2, "bob", true, newOperation(api.OpPut, 0, 1))
@@ -460,9 +460,10 @@ func TestReceiptWithoutARecordIsAGapOfItsUser(t *testing.T) {
 			c.rows[string(lostTable)+string(put.Key)] = modelRow{value: put.Value}
 		}
 	}
-	for user, expectedGapCount := range map[string]int{"alice": 2, "bob": 0, "carol": 0} {
+	for user, expectedCount := range map[string]int{"alice": 2, "bob": 0, "carol": 0} {
 		list, err := ListWrites(t.Context(), c, user, lostlist.Query{Epoch: 1})
 		require.NoError(t, err)
-		require.Len(t, list.Gaps, expectedGapCount, user)
+		require.Empty(t, list.Gaps, user)
+		require.Len(t, slices.DeleteFunc(list.Writes, func(w lostlist.Write) bool { return !w.Abridged }), expectedCount, user)
 	}
 }

@@ -123,6 +123,9 @@ func (t *table) checkResubmission() error {
 
 // findCommitted sets the task's position if the write's ID has committed since the loss.
 func (r *resubmitter) findCommitted(t *task) error {
+	if t.write.ID == (api.RequestID{}) {
+		return nil
+	}
 	key := t.write.encodeResubmissionKey()
 	if known := r.resubmitted.byKey[string(key)]; known != nil {
 		t.state = lostlist.ResultCommitted
@@ -156,7 +159,13 @@ func (r *resubmitter) prepareAttempt(t *task) {
 		return
 	}
 	t.err = r.findCommitted(t)
-	if !t.hasEnded() {
+	switch {
+	case t.hasEnded():
+	case t.write.IsOfQuery():
+		t.err = skipError("AWAIT, OUTCOME or CANCEL has acknowledged it, but no gateway has reported its operations")
+	case t.write.IsAbridged:
+		t.err = skipError("no gateway has reported its values")
+	default:
 		t.err = r.buildRequest(t)
 	}
 }

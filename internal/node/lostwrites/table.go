@@ -16,11 +16,7 @@ import (
 
 const scanRowCount = 2000
 
-var (
-	errInvalidRecord = errors.New("its record is invalid")
-	errMissingRecord = errors.New(
-		"AWAIT, OUTCOME or CANCEL has acknowledged it, but no gateway has reported its operations")
-)
+var errInvalidRecord = errors.New("its record is invalid")
 
 // Reader reads through the write leader without checking rights.
 type Reader interface {
@@ -40,13 +36,37 @@ type table struct {
 	name []byte
 }
 
-// storedWrite is a decoded write. err is set instead of Record if its rows are invalid or missing.
+// storedWrite is a decoded write. err is set instead of Record if its rows are invalid. The Record of a write that only
+// an AWAIT has acknowledged has nothing but IsAbridged.
 type storedWrite struct {
 	lostwrite.Record
 	position api.Position
 	user     string
 	size     int
 	err      error
+}
+
+// getDetailLevel orders the abridged descriptions of one write: its position, its ID, and its keys.
+func (w *storedWrite) getDetailLevel() int {
+	switch {
+	case w.ID == api.RequestID{}:
+		return 0
+	case w.IsOfQuery():
+		return 1
+	}
+	return 2
+}
+
+// addAbridged returns the most detailed of the descriptions of one write. Each user that has only its position keeps
+// its own, because a user sees no other's.
+func addAbridged(best []*storedWrite, write *storedWrite) []*storedWrite {
+	switch level := write.getDetailLevel(); {
+	case len(best) == 0 || level > best[0].getDetailLevel():
+		return []*storedWrite{write}
+	case level == 0 && best[0].getDetailLevel() == 0:
+		return append(best, write)
+	}
+	return best
 }
 
 func openTable(ctx context.Context, reader Reader, epoch uint64) (*table, error) {
@@ -120,41 +140,47 @@ func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next s
 	}
 	var assembler lostwrite.Assembler
 	var last storedWrite
-	// unmatched holds the receipt rows of one index, until that index has a record.
-	var unmatched []*storedWrite
+	// abridged holds the best descriptions of one index, until that index has a whole record.
+	var abridged []*storedWrite
 	hasCapacity := true
-	visitUnmatched := func() {
-		for _, write := range unmatched {
+	visitAbridged := func() {
+		for _, write := range abridged {
 			hasCapacity = visit(write)
 		}
-		unmatched = nil
+		abridged = nil
 	}
 	err = t.scanRows(metadata.EncodeLostWritePrefix(firstIndex, ""), func(key *metadata.LostKey, row *api.Row) bool {
 		position := api.Position{Epoch: t.loss.Epoch, Index: key.Index}
-		if len(unmatched) > 0 && unmatched[0].position != position {
-			visitUnmatched()
+		if len(abridged) > 0 && abridged[0].position != position {
+			visitAbridged()
 		}
 		if position != last.position && !hasCapacity {
 			next = strconv.FormatUint(key.Index, 10)
 			return false
 		}
-		if len(key.Suffix) == 0 && position != last.position {
-			unmatched = append(unmatched, &storedWrite{position: position, user: key.User, err: errMissingRecord})
-			return true
-		}
 		if position == last.position && key.User == last.user {
 			return true // Another gateway has acknowledged a resend.
 		}
-		if data := assembler.AddChunk(key.Suffix, row.Value); data != nil {
-			last = storedWrite{position: position, user: key.User, size: len(data)}
-			unmatched = nil
-			last.Record, last.err = decodeReportedRecord(data)
-			hasCapacity = visit(new(last))
+		write := storedWrite{position: position, user: key.User, Record: lostwrite.Record{IsAbridged: true}}
+		if len(key.Suffix) > 0 {
+			data := assembler.AddChunk(key.Suffix, row.Value)
+			if data == nil {
+				return true
+			}
+			write.size = len(data)
+			write.Record, write.err = decodeReportedRecord(data)
+		}
+		switch {
+		case write.err != nil || !write.IsAbridged:
+			last, abridged = write, nil
+			hasCapacity = visit(&write)
+		case position != last.position:
+			abridged = addAbridged(abridged, &write)
 		}
 		return true
 	})
 	if err == nil {
-		visitUnmatched()
+		visitAbridged()
 	}
 	return next, err
 }
@@ -163,7 +189,7 @@ func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next s
 func decodeReportedRecord(data []byte) (lostwrite.Record, error) {
 	record, err := lostwrite.DecodeRecord(data)
 	request := api.Request{Kind: api.KindWrite, Operations: record.Operations}
-	if err != nil || request.Validate() != nil {
+	if err != nil || (!record.IsOfQuery() && request.Validate() != nil) {
 		return record, errInvalidRecord
 	}
 	return record, nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/strictjson"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/verify/historycheck"
 )
@@ -53,7 +54,7 @@ func (u *unsafeWrites) observeReply(r *historycheck.Record, user string, nodeCou
 	}
 	receipts := u.receipts[r.Position.Epoch]
 	switch {
-	case r.Result == historycheck.Disconnected:
+	case r.Result == historycheck.Disconnected || r.Result == historycheck.Unknown: // A mirror may have the write.
 		u.unanswered[r.ID] = sentWrite{*r, user}
 	case r.Result != historycheck.OK:
 	case 2*r.ConfirmedBy.Count() <= nodeCount || r.Flags.Has(historycheck.AtRisk):
@@ -109,6 +110,9 @@ func (r *Run) checkListedWrites(list *client.LostWrites) (LostWriteCheck, error)
 	unlisted := r.listLostReceipts(list)
 	check := LostWriteCheck{Epoch: list.Epoch, ReceiptCount: len(unlisted), Complete: list.Complete}
 	for _, write := range list.Writes {
+		if len(write.Operations) == 0 {
+			continue // Only a query has acknowledged it. If a write has a receipt too, that stays in unlisted.
+		}
 		firstKey := string(write.Operations[0].Key)
 		if !strings.HasPrefix(firstKey, r.codec.runPrefix) {
 			continue
@@ -169,8 +173,14 @@ func (r *Run) fetchStartTime(ctx context.Context, gateway int) time.Duration {
 	return r.getElapsed() - time.Duration(uptimeSeconds)*time.Second
 }
 
-// matchesLostWrite compares the user, the request ID, the scope and the operations.
+// matchesLostWrite compares the user, the request ID, the scope and the operations. An abridged write has no values.
 func (c *codec) matchesLostWrite(sent *sentWrite, write *client.LostWrite) bool {
+	request := sent.Record
+	request.Since = api.Position{}
+	sentCommand := c.appendRequest(nil, &request, "")
+	if write.Abridged {
+		write = restoreValues(write, sentCommand)
+	}
 	command := []string{"TXN", "SCOPE", write.Scope}
 	if sent.RequestNumber != 0 {
 		command = append(command, "ID", string(write.ID))
@@ -181,9 +191,23 @@ func (c *codec) matchesLostWrite(sent *sentWrite, write *client.LostWrite) bool 
 	if sent.Kind == historycheck.ExpiringPut {
 		command = slices.Concat(appendLostOperation(nil, &write.Operations[0]), command[1:3])
 	}
-	request := sent.Record
-	request.Since = api.Position{}
-	return write.User == sent.user && bytes.Equal(resp.AppendCommand(nil, command...), c.appendRequest(nil, &request, ""))
+	return write.User == sent.user && bytes.Equal(resp.AppendCommand(nil, command...), sentCommand)
+}
+
+// restoreValues returns a copy of write in which each put has the argument that follows its key in sentCommand.
+func restoreValues(write *client.LostWrite, sentCommand []byte) *client.LostWrite {
+	sent, _ := resp.NewReader(bytes.NewReader(sentCommand), len(sentCommand)).ReadValue() // This package has encoded it.
+	restored, arguments := *write, sent.Elements
+	restored.Operations = slices.Clone(write.Operations)
+	for i := range restored.Operations {
+		operation := &restored.Operations[i]
+		offset := slices.IndexFunc(arguments, func(v resp.Value) bool { return bytes.Equal(v.Bytes, operation.Key) })
+		arguments = arguments[offset+1:]
+		if operation.Kind == "put" && len(arguments) > 0 {
+			operation.Value = new(strictjson.Bytes(arguments[0].Bytes))
+		}
+	}
+	return &restored
 }
 
 func appendLostOperation(command []string, operation *client.LostOperation) []string {

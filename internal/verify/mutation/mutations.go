@@ -15,10 +15,20 @@ func forceCondition(name, file, condition string) mutation {
 
 var mutations = []mutation{
 	// Lists of lost writes.
-	{"receipt_awaits_gateway_record", "engine/recipients.go", "if r.isRecorded {", "if true {"},
+	{"receipt_awaits_gateway_record", "engine/recipients.go", "r != nil && r.isRecorded {", "r != nil {"},
 	forceCondition("unsafe_gateway_stays_recorded", "engine/recipients.go", "r.lastIndex <= safeIndex"),
-	forceCondition("unsafe_write_is_retained", "gateway/retention.go", "retained.writes.Front().index <= safeIndex"),
-	{"report_names_omitted_write", "gateway/retention.go", "max(retained.omittedIndex, write.index)", "0"},
+	forceCondition("unsafe_write_is_retained", "gateway/retention.go", "retained.writes.Front().Index <= safeIndex"),
+	{"report_names_omitted_write", "gateway/retention.go", "max(r.omittedIndex, index)", "0"},
+	disableCondition("leaders_gateway_has_mirror", "engine/mirror.go", "l.mirrors.colocated.Contains(s.node)"),
+	disableCondition("local_router_has_mirror", "engine/mirror.go", "s.mirror.sharesLeaderMachine && l.mirrors.hasOtherMachine"),
+	forceCondition("receipt_awaits_mirror", "gateway/receipts.go", "!batch.Retention.NeedsMirror"),
+	{"receipt_awaits_mirror_record", "engine/mirror.go", "m.retainer != nil && m.retainer.isRecorded", "m.retainer != nil"},
+	disableCondition("mirror_is_in_current_epoch", "gateway/retention.go", "g.view.State.Epoch != message.Epoch"),
+	disableCondition("silent_mirror_is_replaced", "engine/mirror.go", "now-since >= mirrorTimeout"),
+	disableCondition("last_data_node_needs_no_mirror", "engine/mirror.go", "l.grants.GetReleasedIndex() < l.grants.SafeIndex"),
+	forceCondition("only_replicated_write_is_omitted", "gateway/retention.go", "write.Index <= replicatedIndex"),
+	forceCondition("only_replicated_write_is_evicted", "gateway/retention.go", "retained.writes.Front().Index <= replicatedIndex"),
+	{"receipt_awaits_memory", "gateway/retention.go", "return isRetained", "return true"},
 	disableCondition("list_awaits_every_report", "node/lostwrites/list.go", "!hasReported"),
 	{"outcome_finds_lost_write", "engine/txn/identity.go", "s.refineOutcome(r, response)", "response"},
 

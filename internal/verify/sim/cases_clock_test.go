@@ -166,8 +166,10 @@ func TestTrustedClocksSaveTheRoundTrip(t *testing.T) {
 	s := newScenario(t, threeNodes, func(options *engine.Options) { options.TrustClocks = true })
 	s.requireValue("bookings", "k", "")
 	s.openTableGrant("async")
+	s.confineLog("a1")
+	s.blockChannel("a1", host.ChannelControl)
+	s.commitWrite("async", newPut("events", "k", "1")) // It needs only the mirror.
 	s.isolateNodes("a1")
-	s.commitWrite("async", newPut("events", "k", "1"))
 	s.requireSuccess(s.startCall("a1", newGet("bookings", "k")))
 	s.requireSuccess(s.startCall("a1", newStaleGet("k", time.Second)))
 	require.EqualValues(t, 1, s.state.Epoch)

@@ -38,10 +38,12 @@ func TestLossRecordOfADivergedNodeOmitsAMergedWrite(t *testing.T) {
 	s.startCall("a1", newWrite("majority", newPut("bookings", "later", "1")))
 	s.runFor(10 * time.Millisecond)
 	restored.rollBackDisk(image)
+	holder.isDiskFull = true // The interrupted append stores nothing.
 	for _, n := range []*node{holder, diverged} {
 		n.kill()
 		n.unmountDisk()
 	}
+	holder.isDiskFull = false
 	for _, n := range s.getNodes("a1,b1,c1") {
 		n.setStalled(false, host.QueueApply, host.QueueLog, host.QueueControl)
 	}

@@ -70,7 +70,7 @@ func TestGapInEveryOrphanLogEndsTheMerge(t *testing.T) {
 func TestReplacementDoesNotRevealARollback(t *testing.T) {
 	for name, hasWrite := range map[string]bool{"lost write": true, "no write": false} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, threeByThree)
+			s := newScenarioWithoutMirrors(t, threeByThree)
 			s.confineLog("a1")
 			s.commitWrite("async", newPut("events", "k", "1"))
 			holder := s.findNode("a1")

@@ -70,28 +70,15 @@ func TestLostWritesAreListedAlthoughTheirGatewaysEndBehindTheFence(t *testing.T)
 func TestLostWriteListNamesTheGatewayThatEndedWithTheLeader(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.confineLog("a1")
-	s.commitUnsafeWrite("a1", "unlisted", "1")
+	s.commitUnsafeWrite("c1", "unlisted", "1")
 	s.commitUnsafeWrite("b1", "listed", "1")
+	s.killNodes("c1")
 	s.destroyLeader()
 	list := s.declareLeaderLost()
 	require.False(t, list.Complete)
 	require.Len(t, list.Gaps, 1)
-	require.Contains(t, list.Gaps[0], "node a1 has not reported")
+	require.Contains(t, list.Gaps[0], "node c1 has not reported")
 	require.Len(t, list.Writes, 1)
-}
-
-func TestLostWriteListIsIncompleteBeyondTheMemoryLimit(t *testing.T) {
-	config := newScenarioConfig(threeByThree)
-	config.gateway.MaxRetainedBytes = 4096
-	s := startScenario(t, config)
-	s.confineLog("a1")
-	s.commitUnsafeWrite("b1", "small", "1")
-	s.commitUnsafeWrite("b1", "large", strings.Repeat("x", 4096))
-	s.destroyLeader()
-	list := s.declareLeaderLost()
-	require.Len(t, list.Writes, 1)
-	require.Len(t, list.Gaps, 1)
-	require.Contains(t, list.Gaps[0], "node b1 could not retain")
 }
 
 func TestIdleGatewayIsForgottenOnlyOnceItsWritesAreSafe(t *testing.T) {
@@ -163,10 +150,15 @@ func TestLostWriteListNamesAWriteThatOnlyAQueryHasAcknowledged(t *testing.T) {
 			s.destroyLeader()
 
 			list := s.declareLeaderLost()
-			require.Len(t, list.Writes, 1)
-			require.False(t, list.Complete)
-			require.Len(t, list.Gaps, 1)
-			require.Contains(t, list.Gaps[0], fmt.Sprintf("the write at %v is not listed", position))
+			require.True(t, list.Complete, list.Gaps)
+			require.Len(t, list.Writes, 2)
+			require.False(t, list.Writes[0].Abridged)
+			require.Equal(t, position, list.Writes[1].Position)
+			require.True(t, list.Writes[1].Abridged)
+			require.Empty(t, list.Writes[1].Operations)
+			if kind != api.KindAwait {
+				s.requireOutcome(api.OutcomeLost, api.KindOutcome, unanswered)
+			}
 		})
 	}
 }

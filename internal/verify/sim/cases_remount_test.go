@@ -20,7 +20,7 @@ func TestWipeBeforeARecentImageEqualsAFailedMount(t *testing.T) {
 		"failed mount":                  nil,
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, threeByThree)
+			s := newScenarioWithoutMirrors(t, threeByThree)
 			holder := s.findNode("a1")
 			s.confineLog("a1")
 			s.commitWrite("async", newPut("events", "k", "1"))

@@ -198,3 +198,16 @@ func TestFaultModelErasedLastRecordsOfAMajorityLeaveNoRecord(t *testing.T) {
 	require.Empty(s.t, s.state.Losses)
 	s.expectedChecker = CheckerDurability
 }
+
+// The torn logs and one node that has not reported yet are a majority. The order of the reports depends on the seed.
+func TestFailoverAwaitsTheReportThatRulesOutAPossibleLoss(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		s := newScenario(t, threeByThree)
+		s.commitWrite("majority", newPut("bookings", "k", "1"))
+		s.tearLogs(largestMinority)
+		s.startNodes(allMembers)
+		s.waitForLeader(2)
+		s.requireValue("bookings", "k", "1")
+		require.Empty(t, s.state.Losses)
+	}, 4, 5, 6, 7, 8, 9, 10, 11, 12)
+}

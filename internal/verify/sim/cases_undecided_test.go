@@ -41,7 +41,9 @@ func TestOrphanCommitsOnceItsTornSoleHolderHasStoredIt(t *testing.T) {
 	leader.setStalled(true, host.QueueLog)
 	s.startCall("a1", newWrite("group_strict", newPut("events", "k", "2")))
 	s.runFor(5 * time.Millisecond)
+	leader.isDiskFull = true // The interrupted append stores nothing.
 	s.killNodes("a1,b1")
+	leader.isDiskFull = false
 	leader.disk.log.markTorn()
 	leader.setStalled(false, host.QueueLog)
 	s.network.removeAllFaults()

@@ -245,7 +245,7 @@ func TestFenceAwaitsAbsentReplicasOnceARollbackIsProven(t *testing.T) {
 }
 
 func TestLateReplicaKeepsAndReportsAWriteThatItsLeaderHasRolledBack(t *testing.T) {
-	s := newScenario(t, threeByThree)
+	s := newScenarioWithoutMirrors(t, threeByThree)
 	_, position := s.rollBackAcknowledgedWrite("a1", "a1,a2")
 	s.startNodes("a1")
 	s.waitForLeader(2)
@@ -279,7 +279,7 @@ func TestCompleteReportsOfGatewaysRuleOutALoss(t *testing.T) {
 }
 
 func TestLossCheckEndsWithoutEvidence(t *testing.T) {
-	s := newScenario(t, threeByThree)
+	s := newScenarioWithoutMirrors(t, threeByThree)
 	s.killNodes("c3")
 	s.createOrphan(newPut("events", "k", "1"))
 	s.restartUntilLifted("a1")
@@ -315,7 +315,9 @@ func (s *scenario) rollBackOnlyDecision(gateway string) api.Position {
 func TestWriteWhoseOnlyDecisionIsRolledBackIsMerged(t *testing.T) {
 	for _, gateway := range []string{"c1", "a1"} {
 		t.Run(gateway, func(t *testing.T) {
-			s := newScenario(t, topology{7, 1, true})
+			config := newScenarioConfig(topology{7, 1, true})
+			config.startsOnPreviousRelease = gateway == "a1" // No mirror then knows the receipt.
+			s := startScenario(t, config)
 			s.rollBackOnlyDecision(gateway)
 			s.requireValue("events", "k", "2")
 			require.Empty(t, s.state.Losses)
@@ -385,7 +387,7 @@ func TestLeadersGatewayCountsIfAnotherHolderHasCrashed(t *testing.T) {
 	for _, holderFault := range []string{"rollback", "clean stop", "none"} {
 		t.Run(holderFault, func(t *testing.T) {
 			const scope = "ALL (b)"
-			s := newScenario(t, topology{5, 1, false})
+			s := newScenarioWithoutMirrors(t, topology{5, 1, false})
 			leader, holder := s.findNode("a1"), s.findNode("b1")
 			s.confineLog("a1,b1")
 			s.commitWrite("async", newPut("events", "weak", "1"))

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,6 +79,10 @@ type clusterConfig struct {
 	inMemoryProbability, slowPreparationProbability float64
 	// hasRouters is described in router.go.
 	hasRouters bool
+	// routerNode names one node whose gateway runs as a router on that node's machine.
+	routerNode string
+	// colocatedNodes, unless empty, share a host in their peer addresses, and each other founder has its own.
+	colocatedNodes []string
 	// recordsTelemetry is for a scenario that takes the data.
 	recordsTelemetry bool
 	// requestIDRetention is 0 for the default.
@@ -89,6 +94,18 @@ type clusterConfig struct {
 	startsOnPreviousRelease bool
 	// startsRestored bootstraps only a1, as a restore does. The other nodes start empty.
 	startsRestored bool
+}
+
+func (c *clusterConfig) listMembers() []metadata.Member {
+	members := c.topology.listMembers()
+	for i := 0; i < len(members) && len(c.colocatedNodes) > 0; i++ {
+		machine := members[i].Name
+		if slices.Contains(c.colocatedNodes, machine) {
+			machine = c.colocatedNodes[0]
+		}
+		members[i].PeerAddress = fmt.Sprint(machine, ":", 7000+i)
+	}
+	return members
 }
 
 func (c *clusterConfig) getRequestIDRetention() time.Duration {

@@ -54,7 +54,7 @@ func (h *machineHost) CountEvent(name string) {
 
 func (h *machineHost) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
 	s, receiver, payload := h.simulation, h.peers[to], slices.Concat(parts...)
-	if receiver != nil && channel == host.ChannelRequest && s.config.hasRouters && isBatch(payload) {
+	if receiver != nil && channel == host.ChannelRequest && h.isRouter() && isBatch(payload) {
 		receiver, payload = h.routeRequests(receiver, payload)
 	}
 	if receiver == nil || h.isStopped {
@@ -67,12 +67,15 @@ func (h *machineHost) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 	if channel == host.ChannelReply && isBatch(payload) {
 		s.oracle.observeReplies(h.process, cmp.Or(s.findRouter(channel, payload), receiver), payload)
 	}
+	if (channel == host.ChannelRequest || channel == host.ChannelReply) && forward.IsMirror(payload) {
+		s.oracle.observeMirror(h.process, channel, payload)
+	}
 	s.network.send(&message{h.process, receiver, channel.GetReceivingChannel(), payload, channel})
 }
 
 // isBatch tells the batches of requests and replies from the other messages on their channels.
 func isBatch(payload []byte) bool {
-	return !forward.IsEpochCheck(payload) && !forward.IsPathProbe(payload)
+	return !forward.IsEpochCheck(payload) && !forward.IsPathProbe(payload) && !forward.IsMirror(payload)
 }
 
 func (h *machineHost) Run(queue host.Queue, work, done func()) {

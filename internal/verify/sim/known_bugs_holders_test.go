@@ -34,27 +34,14 @@ func TestKnownBugF91ImageOfACleanStopAndWipeLeaveNoRecord(t *testing.T) {
 	s.expectedChecker = CheckerOrder
 }
 
-func TestKnownBugF91RollbackOfTheOnlyHolderAndGatewayLeavesNoRecord(t *testing.T) {
-	s := newScenario(t, threeByThree)
-	s.rollBackAcknowledgedWrite("a1", "a1")
-	s.startNodes("a1")
-	s.waitForLeader(2)
-	s.requireLift()
-	s.runFor(time.Second)
-	s.requireValue("events", "k", "1")
-	require.Empty(t, s.state.Losses)
-}
-
-func TestKnownBugF91F94LostWriteOfTheLeadersOwnClientIsReadButNotListed(t *testing.T) {
+func TestKnownBugF94WeakWriteIsReadBeforeItIsLost(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.confineLog("a1")
 	s.commitUnsafeWrite("a1", "k", "1")
 	s.requireValue("events", "k", "1")
 	s.destroyLeader()
-	list := s.declareLeaderLost()
+	s.declareLeaderLost()
 	s.requireValue("events", "k", "")
-	require.Empty(t, list.Writes)
-	require.False(t, list.Complete)
 }
 
 func TestKnownBugF94RollbackOfOneOfTwoDataNodesNeedsRecover(t *testing.T) {

@@ -20,6 +20,10 @@ type routerPath struct {
 	changeAt time.Duration
 }
 
+func (p *process) isRouter() bool {
+	return p.simulation.config.hasRouters || p.node.name == p.simulation.config.routerNode
+}
+
 func (p *process) setRouterPath(path routerPath) {
 	p.routerPath.changeAt = path.changeAt
 	p.gatewayHost.Post(func() {
@@ -41,6 +45,7 @@ func (p *process) routeRequests(leader *node, payload []byte) (*node, []byte) {
 	batch, err := forward.DecodeRequests(payload)
 	s.oracle.checkError("decode a router's batch", err)
 	batch.Stream.Router = uint64(p.node.index) + 1
+	batch.SharesLeaderMachine = p.node.name == s.config.routerNode && leader == p.node
 	if p.routerPath.relay != nil {
 		leader = p.routerPath.relay
 	}
@@ -49,10 +54,13 @@ func (p *process) routeRequests(leader *node, payload []byte) (*node, []byte) {
 
 // findRouter returns the node whose router has the stream of a request or reply batch, or nil.
 func (s *simulation) findRouter(channel host.Channel, payload []byte) *node {
-	if !s.config.hasRouters || (channel != host.ChannelRequest && channel != host.ChannelReply) || !isBatch(payload) {
+	if (channel != host.ChannelRequest && channel != host.ChannelReply) || !isBatch(payload) {
 		return nil
 	}
 	stream, _, _ := forward.PeekReplies(payload) // Both kinds of batch start with the stream.
+	if stream.Router == 0 {
+		return nil
+	}
 	return s.nodes[stream.Router-1]
 }
 
