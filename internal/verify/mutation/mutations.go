@@ -268,6 +268,7 @@ var mutations = []mutation{
 	forceCondition("dependent_resend_is_last", "gateway/result.go", "call.nextInSession == nil"),
 	disableCondition("resend_order_check", "gateway/order.go", "later.conflictsWith(&call.Request)"),
 	disableCondition("overtaking_keeps_session_order", "engine/txn/queue.go", "last != nil"),
+	{"abandoned_request_stays_discarded", "engine/txn/queue.go", "if r.state.isReading() {", "if true {"},
 	{"overtaking_keeps_deferrals", "engine/txn/sequencer.go", "deferrals.knownCount = request.batch.DeferralCount",
 		"deferrals.knownCount = request.batch.DeferralCount; deferrals.Acknowledge(deferrals.knownCount)"},
 	forceCondition("sequenced_request_is_not_refused", "engine/streams.go", "!batch.opened.IsSequenced(offset)"),
