@@ -9,6 +9,6 @@
 **Fix.** That automatic handover is undone. Only an operator's `switchover` names a lagging node, and both its estimated transfer time and the stage are bounded by 10 s.
 A bound of a second on the automatic one was not built: it would still hand over between equal links, and rarely fire on a saturated one.
 
-**Cost.** F59 is open again for the automatic handover. A later probe of the bandwidth was undone too ([F192](f192-link-probe-needless-handover.md)).
+**Cost.** Until [its later fix](../stalled-leader.md), F59 was open again for the automatic handover. A later probe of the bandwidth was undone too ([F192](f192-link-probe-needless-handover.md)).
 
 **Test.** `TestBurstOnEqualLinksStopsNoRequest` (simulator).

@@ -13,7 +13,7 @@ The leader's control transfer gets one share of a busy link, so it fails on any 
 | Count everything that the leader's machine sends | Not built: the engine sees neither clients' connections nor other processes, and a leader without spare CPU would still look like a slow link |
 | **Undo the automatic handover** | Chosen. The status, and the switchover that serves reads, stay |
 
-**Cost.** F59 is open again: a leader with a slow link leads until an operator runs `switchover`. The probe's messages are gone.
+**Cost.** Until [its later fix](../stalled-leader.md), F59 was open again: a leader with a slow link led until an operator ran `switchover`. The probe's messages are gone.
 
 **Tests.** `TestRepliesOnEqualLinksCauseNoHandover` in the simulator fails with the probe. The two bursts did not reproduce there, in 40 settings.
 `TestLeaderStaysUnlessItsOwnLinkIsTheLimit` failed on 7 of 32 seeds without any handover: its slow replicas included the gateway, whose uplink lowered the write rate, so no probe started. It now limits only what they receive.

@@ -6,6 +6,6 @@
 
 **Cause.** The transfer's timeout was at most 167 ms, and its duration included the round trip.
 
-**Fix.** None for the symptom. Subtracting the round trip was not built, because the probe is removed for [F192](f192-link-probe-needless-handover.md). The leader now stays at any distance, which is F59.
+**Fix.** None for the symptom. Subtracting the round trip was not built, because the probe is removed for [F192](f192-link-probe-needless-handover.md). The leader then stayed at any distance, which was F59. [Its fix](../stalled-leader.md) times no transfer.
 
-**Test.** The expected failure `TestKnownBugF59LeaderStaysOnASaturatedLink` in the simulator.
+**Test.** `TestLeaderOnASaturatedLinkIsReplacedBetweenDistantGroups` in the simulator.

@@ -44,6 +44,10 @@ Nine nodes on a busy machine, with 1 MB/s of writes through another node.
 
 **Cost.** `ASYNC` writes that a saturated leader would have accepted are refused during a switchover.
 
-**Still open.** The leader stays until an operator runs `switchover`. A sound probe needs the capacity of the leader's link, and so a count of everything that its machine sends, and evidence that CPU is not the limit.
+## The fix
 
-**Tests.** `cases_saturation_test.go` in the simulator, with the expected failure `TestKnownBugF59LeaderStaysOnASaturatedLink`; `TestBurstOnEqualLinksStopsNoRequest` and `TestSwitchoverLeavesASaturatedLeader`.
+A sound probe needs the capacity of the leader's link, and so a count of everything that its machine sends, and evidence that CPU is not the limit. The fix has no probe:
+the leader resigns once writes fail, and its successor is the test. [The stalled leader](../stalled-leader.md) has the rules and their measurements.
+A saturated leader whose weak scopes still commit stays, by design, until an operator runs `switchover`.
+
+**Tests.** `TestLeaderOnASaturatedLinkIsReplaced` and `cases_saturation_test.go` in the simulator; `TestBurstOnEqualLinksStopsNoRequest` and `TestSwitchoverLeavesASaturatedLeader`.

@@ -156,6 +156,18 @@ func TestLeaderOnASaturatedLinkIsReplaced(t *testing.T) {
 	}
 }
 
+// F198.
+func TestLeaderOnASaturatedLinkIsReplacedBetweenDistantGroups(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		config := newLoadConfig(topology{3, 1, false})
+		config.groupDelay = 90 * time.Millisecond
+		s := startLoadScenario(t, config, "c1", "majority")
+		s.runFor(2 * time.Second)
+		s.network.limitUplink(s.findLeader(), 0.8*writeRate)
+		require.NotEqual(t, "a1", s.requireOneReplacement(10*time.Second))
+	})
+}
+
 // A failover on links with little spare bandwidth delays the log too, and another election would repeat that.
 func TestSaturatedLeaderStaysLongerAfterAnElection(t *testing.T) {
 	s := startStallScenario(t, threeNodes, "strict")
@@ -222,6 +234,19 @@ func TestLeaderStaysWhileAMajorityCannotConfirm(t *testing.T) {
 			s.requireValue("sailings", "k", "1")
 		})
 	}
+}
+
+// The gateways have had no reply during the pause, but not for a fault of their paths.
+func TestPauseOfTheLeadersEngineIsNoBlockedPath(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		s := startStallScenario(t, threeNodes, "majority")
+		s.findLeader().process.engineHost.setPaused(true)
+		s.startCall("a2", newGet("bookings", "k"))
+		s.runFor(2500 * time.Millisecond)
+		s.findLeader().process.engineHost.setPaused(false)
+		_, leaders := s.observeWrites(3 * time.Second)
+		require.Empty(t, leaders)
+	})
 }
 
 func TestLeaderStaysWhileNoWriteFails(t *testing.T) {

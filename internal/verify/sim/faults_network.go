@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -54,6 +55,18 @@ func (f *faultInjector) blockChannel(target *node) {
 	side, channel := f.drawSide(target), host.Channel(f.random.IntN(int(host.ChannelCount)))
 	f.tracef("fault: channel %d", channel)
 	f.blockMessages(matchChannels(f.drawDirections(side), channel))
+}
+
+// stallLeader blocks data channels of the leader for about as long as it needs to resign, or longer. Most other faults
+// end before that.
+func (f *faultInjector) stallLeader(target *node) {
+	channels := drawElement(f.random,
+		[]host.Channel{host.ChannelReplication}, []host.Channel{host.ChannelRequest, host.ChannelReply},
+		[]host.Channel{host.ChannelReplication, host.ChannelRequest, host.ChannelReply, host.ChannelMerge})
+	side, duration := f.drawSide(cmp.Or(f.findLeader(), target)), f.random.drawDuration(2*time.Second, 7*time.Second)
+	f.tracef("fault: channels %v for %v", channels, duration)
+	matches := matchChannels(f.drawDirections(side), channels...)
+	f.schedule(duration, f.network.addFault(&linkFault{matches: matches, lossProbability: 1}))
 }
 
 // drawDirections selects what side sends to the other nodes, what it receives from them, or both.
