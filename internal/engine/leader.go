@@ -168,39 +168,104 @@ func (l *leader) getFreshIndex() uint64 {
 	return l.batcher.effectiveIndex
 }
 
+// advance is one pass of the leader. Receiving a message only queues a request or records a confirmation. The pass does
+// the rest, so all requests and confirmations that have arrived share one frame and one reply to each gateway.
+//
+// The stages follow the flow of the data, so each one acts in the same pass on what the earlier ones have produced:
+//
+//  1. advanceRounds asks a majority to confirm the epoch if a request needs that. It is first because its round trip then
+//     overlaps the other stages, and because it releases the writes whose round has been answered.
+//  2. observeProgress derives the safe index, the usable grants and each scope's step in force from the confirmations.
+//     Admission and commits both depend on those, and must see the same values.
+//  3. A new leader resolves its inheritance, and starts to serve once its first entry is safe and applied. Only then does
+//     the store hold every write that an earlier leader has acknowledged.
+//  4. advanceTransactions logs new entries, and then commits, acknowledges and aborts. It only collects responses.
+//  5. The batcher cuts a frame. It follows stage 4, so the frame carries this pass's entries, aborts, decisions and commit
+//     index. Engine.Advance sends the frame before the local write starts.
+//  6. sendReplies sends the responses, with the credits and the end of the log as stage 5 has left them. A response that
+//     lacks a confirmation of the epoch stays behind and requires a round, so advanceRounds runs again.
+//  7. resignIfDue is last, because it ends this leader: a handover's last responses must have been sent.
+//
+// These invariants hold after every pass:
+//
+//   - The leader sequences, commits and aborts only while it holds the lease. A response that a later pass sends needs
+//     the lease again. Without the lease, it still frames the entries that it has sequenced, and answers empty batches.
+//   - The lease only paces a failover, since a clock can stop. A response that depends on the leader's state also needs
+//     proof, as replyGate explains.
+//   - The commit index never decreases, and never exceeds the safe index, because no store can undo an entry.
+//   - No stage waits for a disk or the network. Stage 4 stops after maxPassOperations and returns now as its deadline, so
+//     a backlog of requests delays no confirmation for long.
 func (l *leader) advance(now host.Time) (deadline host.Time) {
 	e := l.engine
-	l.advanceRounds(now) // The round overlaps the rest.
+	l.advanceRounds(now)
 	l.observeProgress(now)
 	l.resolveInheritance()
 	visibleIndex := l.sequencer.SetApplied(now, e.log.Applied.Index)
+	l.startServingIfReady(now)
+
+	deadline = math.MaxInt64
+	hasLease, isSequencing := l.hasLease(now), l.isSequencing()
+	if hasLease {
+		l.leaseHeldAt = now
+		deadline = l.advanceTransactions(now, visibleIndex, isSequencing)
+		l.proof = l.getEpochProof()
+	}
+
+	l.batcher.commitIndex = max(l.batcher.commitIndex, l.findCommitIndex())
+	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, hasLease || !l.isServing, !isSequencing))
+	l.recordProgress()
+	l.runPeriodicChecks(now)
+
+	l.advanceCredits(now)
+	deadline = min(deadline, l.sendReplies(now, hasLease, isSequencing))
+	deadline = min(deadline, l.advanceRounds(now))
+	l.recipients.advance(now, l.grants.GetReleasedIndex())
+	l.streams.removeIdle(now, l.grants.SafeIndex)
+
+	if l.tracker.WaitingCount > 0 || !l.isServing || l.handover != nil || l.streams.hasOpenBatches() {
+		deadline = min(deadline, now+busyTickInterval)
+	}
+	if hasLease {
+		e.config.Telemetry.EndPass(now, deadline, e.log.Last.Index, &l.progress.Durable, &l.progress.Applied)
+	}
+	l.resignIfDue(now)
+	return deadline
+}
+
+func (l *leader) startServingIfReady(now host.Time) {
+	e := l.engine
 	if !l.isServing && l.grants.IsEpochStarted() && e.log.Applied.Index >= l.startIndex {
 		l.isServing = true
 		l.publishPreparer()
 		l.handOverIfLeaving(now, e.view.State)
 		e.host.Logger().Info("accepting writes", "epoch", e.view.State.Epoch)
 	}
+}
+
+// advanceTransactions needs the lease. Requests, expiry and merges are the sources of new writes, and a handover stops
+// them. The tracker continues then, because the handover waits for it. It follows the sources, so its deadline includes
+// the timers of their writes. Suspension follows the tracker, so it spares the writes that have just met a step.
+func (l *leader) advanceTransactions(now host.Time, visibleIndex uint64, isSequencing bool) (deadline host.Time) {
+	e := l.engine
 	deadline = math.MaxInt64
-	hasLease, isSequencing := l.hasLease(now), l.isSequencing()
-	if hasLease {
-		l.leaseHeldAt = now
-		if l.isServing && isSequencing {
-			deadline = l.sequenceRequests(now)
-			l.expirer.UsesReserve = l.mayExpireInReserve()
-			deadline = min(deadline, l.expirer.Advance(now, e.view.Time.PassedMicros/1000))
-			l.merger.Advance(now, visibleIndex)
-		}
-		deadline = min(deadline, l.tracker.Advance(now))
-		if l.sequencer.AdvanceSuspension() {
-			deadline = now
-		}
-		l.proof = l.getEpochProof()
+	if l.isServing && isSequencing {
+		deadline = l.sequenceRequests(now)
+		l.expirer.UsesReserve = l.mayExpireInReserve()
+		deadline = min(deadline, l.expirer.Advance(now, e.view.Time.PassedMicros/1000))
+		l.merger.Advance(now, visibleIndex)
 	}
-	l.batcher.commitIndex = max(l.batcher.commitIndex, l.findCommitIndex())
-	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, hasLease || !l.isServing, !isSequencing))
-	l.recordProgress()
-	l.runPeriodicChecks(now)
-	l.advanceCredits(now)
+	deadline = min(deadline, l.tracker.Advance(now))
+	if l.sequencer.AdvanceSuspension() {
+		return now
+	}
+	return deadline
+}
+
+// sendReplies visits the streams that have work. Under load, a stream's credits set an interval between its replies. A
+// handover ignores that interval, because the responses would not outlast it.
+func (l *leader) sendReplies(now host.Time, hasLease, isSequencing bool) (deadline host.Time) {
+	e := l.engine
+	deadline = math.MaxInt64
 	contact := l.describeContact(now)
 	unixMillis := e.readClusterTime(now)
 	l.names.setState(e.view.State)
@@ -223,16 +288,6 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 			s.flush(now, e.host, unixMillis)
 		}
 	}
-	deadline = min(deadline, l.advanceRounds(now))
-	l.recipients.advance(now, l.grants.GetReleasedIndex())
-	l.streams.removeIdle(now, l.grants.SafeIndex)
-	if l.tracker.WaitingCount > 0 || !l.isServing || l.handover != nil || l.streams.hasOpenBatches() {
-		deadline = min(deadline, now+busyTickInterval)
-	}
-	if hasLease {
-		e.config.Telemetry.EndPass(now, deadline, e.log.Last.Index, &l.progress.Durable, &l.progress.Applied)
-	}
-	l.resignIfDue(now)
 	return deadline
 }
 
@@ -247,6 +302,9 @@ func (l *leader) findCommitIndex() uint64 {
 }
 
 // observeProgress derives the safe index, the grants and the scopes' steps from the confirmations.
+//
+// The safe index counts only the usable grants, so a due review of those precedes it. The first safe index of an epoch
+// makes another review due, which proposes to close the earlier epochs' grants in the same pass.
 func (l *leader) observeProgress(now host.Time) {
 	e := l.engine
 	l.progress.RecordLocal(now)

@@ -21,6 +21,39 @@ const (
 )
 
 // Tracker resolves the transactions of one epoch. The leader calls it only while it holds the lease.
+//
+// It answers two separate questions about each write:
+//
+//   - Does it take effect? It commits once any step of its scope is met and it has no blocker left. A blocker is a
+//     Pending write that it has read or must follow, or its own decision or copy while that is not durable.
+//   - When does its client learn that? Its receipt is due once the step in force, or an earlier one, is met.
+//
+// So a write under "ALL, degrade to MAJORITY" commits as soon as a majority holds it, and its readers continue, while
+// its receipt still waits for the last node or the timeout. The receipt is sent when both conditions hold.
+//
+//	           any step is met,
+//	           and no blocker is left              the step in force is met
+//	Pending ──────────────────────────> Committed ─────────────────────────> receipt
+//	   │
+//	   │ the abort timeout passes,                 the abort record is traced
+//	   └──────────────────────────────> Aborted ───────────────────────────> ABORTED
+//	     or a dependency aborts
+//
+// Every node holds a prefix of the log, so a rule holds up to one index, and the tracker keeps no confirmations for a
+// single write. Writes with the same scope and tables are met in index order, and share a waitQueue. A pass therefore
+// costs time for each queue and each write that changes its state, but none for a write that keeps waiting. Writes of
+// different queues commit out of order; only the dependency graph of Transaction orders them.
+//
+// These invariants hold:
+//
+//   - A step is met only at or below the safe index, or on the eligible nodes of a usable table grant. So a failover
+//     either has every committed write, or fences its tables.
+//   - Committed and Aborted are final. A write commits only after its dependencies, and aborts with any of them.
+//   - A client gets ABORTED only once no later leader can lack the abort record. If that takes too long, it gets UNKNOWN.
+//   - Each request gets at most one response, and WaitingCount counts those without one.
+//   - GetCommitIndex passes an entry only if every later leader would apply or skip it as this one does.
+//
+// decision.go, suspension.go, overwrites.go and outcomes.go each explain one kind of blocker or record.
 type Tracker struct {
 	// WaitingCount is the number of requests that have not been answered.
 	WaitingCount int
@@ -234,23 +267,26 @@ func (t *Tracker) IsResolvedThrough(lastIndex uint64) bool {
 // GetAtRiskCount returns the number of writes acknowledged under ASYNC that are not yet safe.
 func (t *Tracker) GetAtRiskCount() int { return t.atRisk.Len() }
 
-// Advance commits, acknowledges and aborts what is due, and returns when the next timer ends.
+// Advance commits, acknowledges and aborts what is due, and returns when the next timer ends. It has four stages:
+//
+//  1. It collects in t.ready whatever may commit: the transactions that have met a step, and those whose last blocker
+//     has ended. Nothing commits yet.
+//  2. commitReady commits those, and then the dependents that they unblock, so a chain of writes to one key commits in
+//     one pass. Nothing may abort between these two stages, because commitReady does not check a state again.
+//  3. acknowledgeQueues sends the receipts that are due, and collects in t.expired the writes whose abort timeout has
+//     passed. It follows the commits, so a write whose confirmation and timeout fall in one pass commits.
+//  4. It aborts the expired writes and their dependents under one record. Their clients get a response in a later pass,
+//     when resolveAborts finds that record traced.
 func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 	t.now = now
 	t.deadline = math.MaxInt64
 	t.passCount++
+
 	for _, l := range t.waitQueues {
 		// An empty wait queue keeps its grant until its writes are safe.
-		if l.isEmpty() && l.lastIndex <= t.grants.SafeIndex {
-			continue
+		if !l.isEmpty() || l.lastIndex > t.grants.SafeIndex {
+			t.evaluateQueue(l)
 		}
-		l.scope.updateForcedStep(now)
-		l.scope.updateIndexes(t)
-		t.decideMet(l)
-		metIndex := l.updateSteps(now, t)
-		t.releaseDecided(l, metIndex)
-		l.wakeAwaits(now)
-		t.markMet(l, metIndex)
 	}
 	t.markSafeIndex()
 	t.releaseResumed()
@@ -258,12 +294,41 @@ func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 	t.releaseBypassing()
 	t.resolveAborts()
 	t.resolveOutcomes()
+
 	t.commitReady()
+
+	// These writes can never meet a step. Stage 3 would answer UNKNOWN for one that is still Pending.
 	t.abortUnsatisfiable()
+	t.acknowledgeQueues()
+	t.expireConflicts()
+
+	t.abortExpired(causeTimeout)
+	t.abortUnresumable() // It reuses t.expired.
+	for t.atRisk.Len() > 0 && t.atRisk.Front() <= t.grants.SafeIndex {
+		t.atRisk.PopFront()
+	}
+	return t.deadline
+}
+
+// evaluateQueue compares one wait queue with the nodes' progress. A decision needs only that a rule holds, but a commit
+// also needs a grant. So decideMet precedes updateSteps, which counts the new decision as the
+// queue's last entry when it measures the need for a grant.
+func (t *Tracker) evaluateQueue(l *waitQueue) {
+	l.scope.updateForcedStep(t.now)
+	l.scope.updateIndexes(t)
+	t.decideMet(l)
+	metIndex := l.updateSteps(t.now, t)
+	t.releaseDecided(l, metIndex)
+	l.wakeAwaits(t.now)
+	t.markMet(l, metIndex)
+}
+
+// acknowledgeQueues also removes the wait queues that are idle afterwards.
+func (t *Tracker) acknowledgeQueues() {
 	t.waitQueues = slices.DeleteFunc(t.waitQueues, func(l *waitQueue) bool {
 		t.acknowledgeDue(l)
 		isObsolete := l.scope.IsRemoved && l.lastIndex <= t.grants.SafeIndex
-		isIdle := l.isEmpty() && (isObsolete || now-l.usedAt > waitQueueIdleTimeout)
+		isIdle := l.isEmpty() && (isObsolete || t.now-l.usedAt > waitQueueIdleTimeout)
 		if isIdle {
 			delete(l.scope.waitQueues, l.key)
 			l.scope.waitQueueWithoutTables = l.scope.waitQueues[""]
@@ -271,13 +336,6 @@ func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 		}
 		return isIdle
 	})
-	t.expireConflicts()
-	t.abortExpired(causeTimeout)
-	t.abortUnresumable()
-	for t.atRisk.Len() > 0 && t.atRisk.Front() <= t.grants.SafeIndex {
-		t.atRisk.PopFront()
-	}
-	return t.deadline
 }
 
 func (t *Tracker) markMet(l *waitQueue, metIndex uint64) {
