@@ -4,7 +4,7 @@
 
 | Claim | Verdict | Test |
 |---|---|---|
-| A write that no disk holds is lost | Stands. A gateway keeps weak writes for the list, but only in memory, and cannot commit them again without breaking the order of the writes that followed | `TestKnownBugF94WeakWriteIsReadBeforeItIsLost` |
+| A write that no disk holds is lost | Stands. A gateway keeps weak writes for the list, but only in memory, and cannot commit them again without breaking the order of the writes that followed | `TestFaultModelWeakWriteIsReadBeforeItIsLost` |
 | The list lacks the writes of the lost leader's own clients | **Refuted later, and fixed as [F297](f297-incomplete-list.md).** The argument was that `ASYNC` waits for no other process, which had been false since F19 | `TestLostWriteOfTheLeadersOwnClientIsListed` |
 | A rollback of the only holder is silent | Refuted for a write whose gateway or replica survives (F10, F11). It stood if the gateway was the holder itself, until F297 gave that gateway a mirror | `TestRollbackOfTheOnlyHolderAndGatewayLeavesALossRecord` |
 | A `MAJORITY CLUSTER` write is lost on three nodes if one holder is wiped and the other returns as a recent image | Stands: no copy remains. These are two faulty disks, where three data nodes tolerate one | `TestImageAndWipeLeaveALossRecord` |
@@ -37,7 +37,7 @@ is now suspected only after `declare-lost`.
 1. a2 stops cleanly, and then a1. The disk of a1 is replaced, and all three start.
 2. a2 stops cleanly, and its disk is copied. It starts again, which only a1 records, and the two confirm a write. The disk of a1 is replaced, a2 gets the copy, and all three start.
 
-The disks are the same. The first is a plain replacement and leaves no record, so the second leaves none (`TestKnownBugF91ImageOfACleanStopAndWipeLeaveNoRecord`). A witness would have recorded that start, and refutes the copy.
+The disks are the same. The first is a plain replacement and leaves no record, so the second leaves none (`TestFaultModelImageOfACleanStopAndWipeLeaveNoRecord`). A witness would have recorded that start, and refutes the copy.
 
 The write itself is lost in every case. The record first omitted a write below the fork ([F227](f227-dropped-write-below-the-fork.md)), one that preceded a merged write ([F228](f228-lost-write-before-a-merged-one.md)), and one whose merged copy was lost ([F238](f238-lost-copies-of-a-merge.md)).
 

@@ -86,7 +86,7 @@ type ReplyBatch struct {
 	UnconfirmedTag uint64
 	// Credits is nil if the last ones of the stream still apply.
 	Credits *overload.Credits
-	// NodeNames, unless nil, is the api.Receipt.NodeNames of Responses. It needs api.ClusterVersion4.
+	// NodeNames, unless nil, is the api.Receipt.NodeNames of Responses.
 	NodeNames *api.NodeNames
 	Reset     bool
 	Contact   Contact
