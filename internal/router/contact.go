@@ -1,6 +1,8 @@
 package router
 
 import (
+	"time"
+
 	"github.com/tervola/quorate/internal/api"
 )
 
@@ -24,7 +26,7 @@ func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *cont
 	n.status.Store(status)
 	r.maxClientDelay.Store(int64(status.MaxClientDelay))
 	r.maxUnstampedWait.Store(int64(status.MaxUnstampedWait))
-	n.pool.userGateway.setClusterTime(status.UnixMicros)
+	n.pool.userGateway.observeClusterTime(status.UnixMicros, time.Since(status.requestedAt))
 	isAhead := current.position.Less(status.Contact)
 	// A gap after an earlier contact says nothing about the current one.
 	if isAhead && (!status.HasGap || sent == current) {

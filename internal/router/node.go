@@ -59,7 +59,7 @@ type nodeConnection struct {
 // nodeStatus is immutable.
 type nodeStatus struct {
 	routerlink.Status
-	receivedAt time.Time
+	requestedAt, receivedAt time.Time
 	// isLagging says that the node has not applied markIndex, which the log had reached at markedAt, in time.
 	isLagging bool
 	markIndex uint64
@@ -173,11 +173,12 @@ func (n *nodeConnection) refreshStatus(ctx context.Context) error {
 	r, previous := n.pool.router, n.status.Load()
 	contact := r.contact.Load()
 	query, _ := json.Marshal(routerlink.StatusQuery{Contact: contact.position, SealedContact: contact.sealed})
+	requestedAt := time.Now()
 	answer, err := n.link.exchange(ctx, routerlink.KindStatus, query)
 	if err != nil {
 		return err
 	}
-	status := &nodeStatus{receivedAt: time.Now()}
+	status := &nodeStatus{requestedAt: requestedAt, receivedAt: time.Now()}
 	err = json.Unmarshal(answer, &status.Status)
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ type userGateway struct {
 	// state is the newest that any of the pool's links has brought, or nil. So a replica announces a frozen leader's
 	// successor.
 	state *metadata.State
-	// clusterTime is from the last status of any of those links. It dates the writes that the gateway retains.
+	// clusterTime follows the statuses of those links. It timestamps the writes that the gateway retains.
 	clusterTime metadata.ClusterTime
 	// leader is the last dial of the present leader, or nil.
 	leader *leaderDial
@@ -104,10 +104,10 @@ func (l *userGateway) receiveMessage(received message) {
 	}
 }
 
-// setClusterTime ignores 0.
-func (l *userGateway) setClusterTime(unixMicros int64) {
+// observeClusterTime takes the time that a node has read at most maxAge ago. It ignores 0.
+func (l *userGateway) observeClusterTime(unixMicros int64, maxAge time.Duration) {
 	if unixMicros != 0 {
-		l.clusterTime = metadata.ClusterTime{MeasuredAt: l.Now(), LowerMicros: unixMicros, UpperMicros: unixMicros}
+		l.clusterTime = l.clusterTime.ClampToInterval(l.Now(), l.WallTime(), unixMicros, unixMicros+maxAge.Microseconds())
 		l.publishView()
 	}
 }
