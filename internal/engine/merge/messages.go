@@ -1,5 +1,3 @@
-// Package merge resolves fences: nodes report their orphan logs, and the write leader logs again the
-// orphaned writes that may have been acknowledged.
 package merge
 
 import (
