@@ -5,10 +5,20 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
 
 // ErrNotInMemory ends a MemoryOnly read. The store remains usable.
 var ErrNotInMemory = errors.New("the read may need the disk")
+
+// RowRead is one read of Store.GetRows.
+type RowRead struct {
+	Table   api.TableID
+	Key     []byte
+	Options storedvalue.ReadOptions
+	// Value is the result.
+	Value storedvalue.Value
+}
 
 // RangeQuery selects the keys in [Start, End). An empty bound is open.
 type RangeQuery struct {
@@ -57,6 +67,10 @@ type Store interface {
 	Checkpointer
 	RowReader
 
+	// GetRows sets the Value of each of reads as Get would at some time during the call, in any order. So the values
+	// need not belong to one state. Reads from the disk overlap, which makes each cheaper. After an error, every Value
+	// is undefined.
+	GetRows(reads []RowRead) error
 	// GetApplied returns the end of the last applied frame. It does not block.
 	GetApplied() api.Position
 	// GetAppliedMillis returns the UnixMillis of the last applied frame. It does not block.
