@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -26,7 +27,16 @@ func (s *State) skipEpochs(command *SkipEpochs) error {
 	if command.From != s.Epoch || command.To <= s.Epoch || s.Leader != api.NoNode {
 		return errIgnored
 	}
-	s.SkippedEpochCount += command.To - s.Epoch
-	s.Epoch = command.To
+	skip, earlier := *command, s.Skips
+	if last := len(earlier) - 1; last >= 0 && earlier[last].To == skip.From {
+		skip.From, earlier = earlier[last].From, earlier[:last]
+	}
+	s.Skips = append(slices.Clone(earlier), skip)
+	s.Epoch = skip.To
 	return nil
+}
+
+// isSkipped reports whether this cluster has skipped epoch, which therefore never had a leader in it.
+func (s *State) isSkipped(epoch uint64) bool {
+	return slices.ContainsFunc(s.Skips, func(skip SkipEpochs) bool { return skip.From <= epoch && epoch < skip.To })
 }

@@ -49,7 +49,11 @@ func limitEpochRange(epoch, size uint64) uint64 {
 
 // precedesCluster reports whether epoch is before the one at which this cluster was formed or restored.
 func (s *State) precedesCluster(epoch uint64) bool {
-	return epoch+foreignEpochDistance < s.Epoch-s.SkippedEpochCount
+	lastConsecutive := s.Epoch
+	if len(s.Skips) > 0 {
+		lastConsecutive = s.Skips[0].From
+	}
+	return epoch+foreignEpochDistance < lastConsecutive
 }
 
 // IsForeign reports whether position is evidently of another cluster: the original after the backup that this cluster
@@ -57,8 +61,9 @@ func (s *State) precedesCluster(epoch uint64) bool {
 // of epoch 0, which precedes every log. For a position after s.Epoch the result holds only if no later epoch has begun,
 // because that may have followed a SkipEpochs.
 func (s *State) IsForeign(position api.Position) bool {
-	isDistant := s.precedesCluster(position.Epoch) || position.Epoch > s.Epoch+foreignEpochDistance
-	return position.Epoch != 0 && isDistant && !s.History.Contains(position)
+	epoch := position.Epoch
+	isOutside := s.precedesCluster(epoch) || epoch > s.Epoch+foreignEpochDistance || s.isSkipped(epoch)
+	return epoch != 0 && isOutside && !s.History.Contains(position)
 }
 
 // ListUnexaminedEpochs returns the epochs at which release 0.2.0 restored a backup. Their suspended writes are lost,

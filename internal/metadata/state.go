@@ -103,8 +103,8 @@ type State struct {
 	LiftedMerges []LiftedMerge `json:",omitempty"`
 	// Losses includes the suspended writes of every restore up to ExaminedEpoch. Release 0.2.0 did not record them.
 	ExaminedEpoch uint64 `json:",omitempty"`
-	// SkippedEpochCount is the sum of every SkipEpochs since this cluster was formed or restored.
-	SkippedEpochCount uint64 `json:",omitempty"`
+	// Skips holds, in ascending order, every SkipEpochs since this cluster was formed or restored. Adjacent ones are joined.
+	Skips []SkipEpochs `json:",omitempty"`
 }
 
 // Member is a data node or a witness.

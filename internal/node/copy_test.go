@@ -138,6 +138,8 @@ func TestCopiedClusterConfirmsNoPositionOfTheOriginal(t *testing.T) {
 				n.requireSuccess("AWAIT", shared)
 				n.requireSuccess("AWAIT", positions[i])
 				require.Regexp(t, "^(LOST|ERR no write has position) ", n.runCommand("AWAIT", positions[1-i]).GetText())
+				require.Regexp(t, "^ERR .*SINCE",
+					n.runCommand("PUT", "bookings", "k", "v", "ID", "since", "SINCE", positions[1-i]).GetText())
 			}
 		})
 	}

@@ -43,11 +43,14 @@ It must not count a skip that it finds in the Raft log, which the original has t
 
 | User | Wrong result after a skip | Change |
 |---|---|---|
-| An earlier position that is not in the history | The cluster's own lost write was "from before a restore", so `losses --resubmit` refused it | The state sums the skips, and the distance is measured from the epoch without them |
+| An earlier position that is not in the history | The cluster's own lost write was "from before a restore", so `losses --resubmit` refused it | The state lists the skips. The distance is measured from the first, and every skipped epoch is foreign |
 | A later position, on a replica that has missed the skip | `CHANGES` told a consumer that its cursor was not in the history | The replica asks the leader first. The leader's own answers already follow a majority's confirmation of its epoch |
 | A gap in the history, as the sign of a restore by 0.2.0 | A later restore reported aborted writes as lost | Only gaps before cluster version 4 count |
 
+**A wrong first version** kept only the sum of the skips, to bound the state, and took every epoch within it for the cluster's own. A `SINCE` of a copy was then accepted, and so was that of another restore in about 0.5% of the pairs, by the ranges.
+`TestCopiesOfOneClusterShareNoLaterPosition` failed in one of three repetitions. The list grows by one entry for each restart that elects a leader, as the history does.
+
 **What remains.** Positions that two clusters have already shared stay ambiguous, and the skip needs cluster version 5. `AWAIT` answers `LOST` for the other cluster's position, or `ERR` if that is less than 10⁷ epochs ahead, which happens once in 1,000 times.
-A `SINCE` from an epoch that this cluster has skipped is accepted, and stands for the end of the shared history. A clone of the running processes' memory is not covered.
+A clone of the running processes' memory is not covered.
 
 **Tests.** `TestCopiedClusterConfirmsNoPositionOfTheOriginal` in `internal/node`, the tests of `epochskip_test.go` in `internal/control` and `internal/metadata`, and `TestLaggingNodeDoesNotRejectACursorAfterASkip` in `internal/frontend/feed`.
