@@ -1,6 +1,7 @@
 package kvstore
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -13,8 +14,10 @@ import (
 // readPollInterval is the pause between two checks for the end of earlier reads.
 const readPollInterval = time.Millisecond
 
-// readTracker lets one goroutine wait for the reads in progress, without delaying any read.
+// readTracker lets background work wait for the reads in progress, without delaying any read.
 type readTracker struct {
+	// waitMutex admits one waiter at a time, because a phase may be reused only once its reads have ended.
+	waitMutex sync.Mutex
 	// phase, 0 or 1, selects the count of the reads that begin now.
 	phase  atomic.Uint32
 	counts [2]atomic.Int32
@@ -36,6 +39,8 @@ func (t *readTracker) endRead(phase uint32) { t.counts[phase].Add(-1) }
 
 // waitForReads returns once the reads that began before the call have ended.
 func (t *readTracker) waitForReads() {
+	t.waitMutex.Lock()
+	defer t.waitMutex.Unlock()
 	phase := t.phase.Load()
 	t.phase.Store(1 - phase)
 	for t.counts[phase].Load() > 0 {
