@@ -61,7 +61,7 @@ It is now three steps that share one `loginCheck`: `parseArguments`, `startComma
 
 ## What changed in behavior
 
-- HTTP compresses a write's values after its admission, and in place, as RESP does. Its reads no longer record a parse stage, which RESP's never did.
+- HTTP compresses a write's values after its admission, as RESP does. It first did so in place too, which [corrupted a value that it sent twice](bugs/f357-http-value-compressed-twice.md). Its reads no longer record a parse stage, which RESP's never did.
 - The loop writes the links' messages before it resumes the poller, where it did so directly afterwards.
 
 ## Measurements

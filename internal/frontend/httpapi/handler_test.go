@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"math"
@@ -85,6 +86,26 @@ func TestWriteWithoutAnIDReachesATableThatIsWritableWhileFenced(t *testing.T) {
 	assert.Equal(t, http.StatusGatewayTimeout, refused.Code)
 	assert.Contains(t, refused.Body.String(), "REFUSED fenced")
 	assert.Contains(t, refused.Body.String(), `"reason":"fenced_resend"`)
+}
+
+// The handler sends such a write twice, and the first attempt has compressed its value (F357).
+func TestWriteWithoutAnIDKeepsItsValueOnAFencedTable(t *testing.T) {
+	var received []byte
+	root, node := startHandler(t, func(request *api.Request) api.Response {
+		if request.FirstEpoch == 0 {
+			return api.Response{Error: api.Errorf(api.CodeRefused, "fenced").WithReason(api.ErrorFencedResend)}
+		}
+		received = bytes.Clone(request.Operations[0].Value)
+		return respservertest.EchoKey(request)
+	})
+	node.SetState(metadata.State{Epoch: 2})
+	value := strings.Repeat("confirmed ", 100)
+	recorder := sendRequest(t, root, "POST /v1/put", `{"table": "t", "key": "k", "value": "`+value+`"}`)
+	require.Equal(t, http.StatusOK, recorder.Code)
+	require.Less(t, len(received), len(value), "the value is compressed")
+	decoded, err := node.Service.DecodeValue(received)
+	require.Nil(t, err)
+	require.Equal(t, value, string(decoded))
 }
 
 func TestReplyFormats(t *testing.T) {

@@ -203,6 +203,7 @@ func (d *dispatcher) forwardCommand(access service.Access, specification *comman
 	if err == nil {
 		err = access.PrepareCall(c.accepted.Context, call, &c.admission, service.Input{
 			ReadAt: d.readAt, HasWaited: !c.inputAge.arrivedAfter.IsZero(), BeforeWait: d.prepareToBlock,
+			MayOverwriteValues: true,
 		})
 	}
 	if err != nil {

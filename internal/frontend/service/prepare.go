@@ -23,10 +23,13 @@ type Input struct {
 	HasWaited bool
 	// BeforeWait, unless it is nil, runs before PrepareCall blocks.
 	BeforeWait func()
+	// MayOverwriteValues lets PrepareCall compress the request's values in place. They must then not overlap, and the
+	// protocol must not use them again.
+	MayOverwriteValues bool
 }
 
 // PrepareCall makes a client's parsed call ready for SubmitCalls, or returns the reply that rejects it. The caller has
-// set Request, IDText, BufferBytes and Session. The request's values are compressed in place, so they must not overlap.
+// set Request, IDText, BufferBytes and Session. Each operation's value is replaced with its stored form.
 // PrepareCall blocks only to review a denial. After a success, the call's Done must call admission.ReleaseCall.
 func (a *Access) PrepareCall(ctx context.Context, call *gateway.Call, admission *Admission, input Input) error {
 	call.Address = a.Address
@@ -47,7 +50,7 @@ func (a *Access) PrepareCall(ctx context.Context, call *gateway.Call, admission 
 		admittedAt = a.service.ReadClock() // A pause is no part of the call's age.
 	}
 	admission.admitCall(&a.service.overload, call, admittedAt)
-	a.service.compressCall(call, input.ReadAt)
+	a.service.compressCall(call, input)
 	return nil
 }
 

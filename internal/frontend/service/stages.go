@@ -7,18 +7,23 @@ import (
 )
 
 // compressCall compresses the values of a call that was read at readAt and has just been parsed.
-func (s *Service) compressCall(call *gateway.Call, readAt host.Time) {
+func (s *Service) compressCall(call *gateway.Call, input Input) {
 	if isTimed(call.Request.Kind) {
-		call.Trace.ReadAt = readAt
+		call.Trace.ReadAt = input.ReadAt
 	}
 	if call.Request.Kind != api.KindWrite {
 		return
 	}
 	call.Trace.ParsedAt = s.ReadClock()
-	if !call.IsShed {
+	switch {
+	case call.IsShed:
+		return
+	case input.MayOverwriteValues:
 		s.codec.EncodeRequestInPlace(&call.Request)
-		call.Trace.CompressedAt = s.ReadClock()
+	default:
+		s.codec.EncodeRequest(&call.Request)
 	}
+	call.Trace.CompressedAt = s.ReadClock()
 }
 
 // RecordStages follows the reply to call, which was encoded at encodedAt and written at now.

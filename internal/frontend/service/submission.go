@@ -56,7 +56,8 @@ func (s *Service) FinishCall(call *gateway.Call, isFromClient bool) {
 	}
 }
 
-// Execute checks and runs a data request. idText is its request ID, if any. It may overwrite the request's values.
+// Execute checks and runs a data request. idText is its request ID, if any. It replaces each Operation.Value with
+// its stored form, but overwrites no byte of the original, which the caller may send again.
 func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte) (api.Response, error) {
 	call := &gateway.Call{
 		Request: *request, IDText: idText, BufferBytes: forward.EstimateRequestSize(request),
