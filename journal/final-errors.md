@@ -70,6 +70,37 @@ Its Bloom filter of the IDs of earlier unanswered calls is gone.
 
 ## Evidence
 
-The simulator's oracle demands finality of every call whose gateway knew of cluster version 5. 3,000 seeds from 343,000,000 on passed, with 20,581 final errors and 5,925 cancellations after an abort.
+The change removed 2,519 lines of Go outside tests, and added 563.
 
-Real processes of 0.4.0 and 0.5.0 ran together: each release as the leader, and each router through a node of each release. Every path gave `REFUSED` and `ABORTED`, committed the retry under the same ID, and then 50 of 50 other writes.
+**The simulator.** Its oracle demands finality of every call whose gateway knew of cluster version 5. 3,000 seeds from 343,000,000 on passed, with 20,581 final errors and 5,925 cancellations after an abort.
+So did 5,000 from 344,000,000 and 4,000 from 345,000,000. Each row below is the code without one safeguard, on seeds 1 to 500 and the directed tests of refusals and final errors.
+
+| Mutation | First failing seed | Failing directed tests |
+|---|---|---|
+| `final_error_is_logged` | 2 | 10 |
+| `final_error_is_safe` | 8 | 1 |
+| `refusal_spares_orphan` | 13 | 1 |
+| `abort_is_provisional` | 25 | 5 |
+| `cancellation_executes_nothing` | 25 | 1 |
+| `abort_awaits_cancellation` | 234 | 1 |
+| `final_error_spares_lost_write`, `_missing_write` and `_listed_write` | None | 1 each |
+| `overload_logs_no_cancellation`, `refusal_awaits_epoch` | None | 1 each |
+
+The oracle has one new exemption: a cancellation that speaks of a second request under the ID of a write that was not merged yet. 3 of the first 3,000 seeds used it.
+
+**The fault suite** checked 13,263 final errors in 150 s of faults on five data nodes (seed 343), without a violation.
+
+**A flood of refusals.** Three nodes on four shared cores got 10,000 writes/s with IDs under `all` for 14 s, while one replica's link was limited. The releases alternated, three runs each.
+
+| Limit | Release | Receipts/s | Last failure at | Median delay of a failure |
+|---|---|---|---|---|
+| 1 MB/s from 2 s to 7 s | 0.4.0 | 6,719 to 6,763 | 7.0 s | 549 to 590 ms |
+| | This change | 6,747 to 6,770 | 7.0 s | 492 to 508 ms |
+| 2 MB/s throughout | 0.4.0 | 2,780 to 2,791 | | 291 to 324 ms |
+| | This change | 2,747 to 2,815 | | 6 to 11 ms |
+
+So 45,000 and 100,000 cancellations neither prolonged the refusals nor took a measurable share of the slow link. A replica that is limited by its CPU was not measured, and neither was the gain of the deleted system calls.
+
+**Mixed releases.** Real processes of 0.4.0 and 0.5.0 ran together: each release as the leader, and each router through a node of each release. Every path gave `REFUSED`, committed the retry under the same ID, and then 50 of 50 other writes.
+10 of 12 writes beside a paused replica got `ABORTED`, and their retries committed. The other two committed at once, probably before the signal had stopped that replica.
+After `upgrade finalize --yes`, the nodes refused the 0.4.0 routers, whose clients got `UNKNOWN` with `reason=no_leader`.

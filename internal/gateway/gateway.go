@@ -19,7 +19,7 @@
 //     only the ID makes a resend safe.
 //  2. A STALE or AFTER read goes to this node's store (local.go), and continues only if that cannot serve it.
 //  3. It waits in the queues (queues.go). Small calls pass other sessions' large and pipelined ones. A call that waits
-//     here for LeaderTimeout fails, and this is the only timeout: in flight, its scope decides how long it may take.
+//     here for LeaderTimeout fails. In flight it has no timeout while the leader answers probes, because its scope has one.
 //  4. Advance sends it in a batch (batch.go), as far as pacing, the leader's credits and the windows allow. The backlog
 //     thus stays here, where a call can still be refused, and not on the leader.
 //  5. Receive matches the response to the attempt by its tag (stream.go). It retains a write whose receipt a failover
@@ -38,13 +38,13 @@
 //
 // These invariants hold:
 //
-//   - A call is in exactly one place: the local reads, the queues or the stream. Done runs exactly once.
+//   - A call is in exactly one container: the local reads, the queues or the stream. Done runs exactly once.
 //   - Stream numbers and tags only grow, so no reply can match a later attempt.
 //   - The calls of one Session are sequenced in the order of Submit. A call that would violate that fails instead.
 //   - Once an attempt of a write has had no reply, the write gets a receipt, an error from the leader's lookup of its ID,
 //     or UNKNOWN. It never gets a refusal that speaks only for its last attempt.
-//   - A write's retention precedes its Done, so no client has a receipt that the list of lost writes could omit.
-//   - No decision on safety rests on this machine's clocks, which may stop with it. The leader's log bounds a call's age.
+//   - A write's retention precedes its Done, so the gateway can report a lost write whose receipt a client has.
+//   - The leader's log bounds a call's age. This machine's clocks cannot, because they may stop with it.
 package gateway
 
 import (
