@@ -22,7 +22,7 @@ type FaultSuiteCommand struct {
 	Duration        time.Duration `default:"2m" help:"How long to send load and inject faults."`
 	Rate            int           `default:"2000" help:"Writes a second. Reads add a third of that."`
 	Connections     int           `default:"280" help:"Number of client connections."`
-	OnlyRouters     bool          `help:"Connect the clients only to routers. Lists of lost writes can then be complete."`
+	OnlyRouters     bool          `help:"Connect the clients only to routers."`
 	Users           int           `default:"3" help:"Number of users, which all send the same request IDs. An external cluster without users gets none."`
 	Pipeline        int           `default:"4" help:"Largest number of requests that a connection sends together."`
 	ValueBytes      int           `default:"100" help:"Padding of each write."`

@@ -51,9 +51,23 @@ A receipt that only `AWAIT`, `OUTCOME` or `CANCEL` has delivered was a gap after
 - With no replica storing the log at all, each gateway acknowledges 64 MiB of whole writes and 64 MiB of abridged ones. Further `ASYNC` writes get `UNKNOWN`. The limit was the leader's 8 GiB.
 - The leader's own clients now count like any node's. If the leader crashes and the mirror ends too, the loss check leaves a `possible` record after 10 minutes, where a rollback was silent before.
 
+## Measurements
+
+| Fault suite, clients on nodes and routers | Losses | Complete lists |
+|---|---|---|
+| Only `destroy-leader`, seed 6 | 38 | 38, with all 423 lost receipts |
+| Also `destroy-group`, `recent-disk` and `kill-blocked-leader`, seed 5 | 18 | 8. These scenarios also end gateways and mirrors; I did not trace each gap |
+
+`ASYNC` puts of the leader's own clients at 5,000 writes/s, with `trust_clocks`, 30 ms between groups, and five data nodes on four cores of a busy machine. The runs alternated, and 0.4.0 lacks other changes too.
+
+| | Release 0.4.0 | With the mirror |
+|---|---|---|
+| Median, ms | 3.33, 0.63, 0.93 | 4.29, 2.24, 1.76 |
+| 99th percentile, ms | 15.9, 3.4, 6.0 | 18.4, 7.8, 7.7 |
+
 ## Tests
 
 `internal/verify/sim/cases_mirror_test.go`, and `TestLostWritesOfTheLeadersOwnClientAreListedAndResubmitted` on real processes.
 The simulator's oracle now fails a list that awaits the leader's own gateway, and a gateway that omits a write which only one disk has stored.
 
-Five directed tests need an execution in which no second process knows a receipt. They now stay at cluster version 4. Two others assumed that an interrupted append stores nothing, which their seed had decided; they now arrange it.
+Six directed tests need an execution in which no second process knows a receipt. They now stay at cluster version 4. Two others assumed that an interrupted append stores nothing, which their seed had decided; they now arrange it.
