@@ -37,6 +37,8 @@ It does not wait forever, because a link can be both slow and busy with reads.
 
 The longer timeout applies only while the log advances. A blocked log always gets 2 s.
 
+**A weak commit is not a weak receipt.** The leader first counted commits. But its own gateway passes on no weak receipt until [a mirror](bugs/f297-incomplete-list.md) retains the write, so a leader without any data channel stayed although no client got one. It now counts the receipts that it releases.
+
 **The gateways' paths.** The first version sent every gateway a small probe twice a second. It worked, but added idle traffic, although gateways send empty batches anyway. One flag in those batches now says that replies are missing, and probes are sent only while a path fails.
 They are large because a path that loses large packets stops only the busy gateway, and the idle ones must show whose fault that is. Padding the heartbeats instead was not built: eight nodes would get 1.6 MB/s while idle.
 

@@ -79,6 +79,8 @@ type leader struct {
 	logStall logStall
 	recovery recovery
 	paths    pathCheck
+	// weakReceiptCount grows whenever receipts above the safe index are released to clients.
+	weakReceiptCount uint64
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.
 	interactiveUntil host.Time
 	// needsHints says that replicas read the keys that memory does not serve.

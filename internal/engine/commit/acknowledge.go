@@ -129,11 +129,8 @@ func (t *Tracker) sendReceipt(transaction *Transaction) {
 	if transaction.isWrite || transaction.continuesWrite {
 		step.receiptCounts[reason]++
 		t.Telemetry.AddReceipt(t.now, transaction.Timer, int(transaction.metStep))
-		if transaction.Index > t.grants.SafeIndex {
-			t.WeakReceiptCount++
-			if step.Rule.Async {
-				t.atRisk.PushBack(transaction.Index)
-			}
+		if step.Rule.Async && transaction.Index > t.grants.SafeIndex {
+			t.atRisk.PushBack(transaction.Index)
 		}
 	}
 	// The rule was evaluated for this leader. It need not hold for the one that accepted an inherited write.

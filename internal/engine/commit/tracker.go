@@ -58,8 +58,7 @@ type Tracker struct {
 	// WaitingCount is the number of requests that have not been answered.
 	WaitingCount int
 	// FailedWriteCount counts the writes that have timed out, or that were refused because too few nodes confirm.
-	// WeakReceiptCount counts the writes that were acknowledged above the safe index.
-	FailedWriteCount, WeakReceiptCount uint64
+	FailedWriteCount uint64
 	// Nodes is the set of data nodes.
 	Nodes api.NodeSet
 	// Leader is this node.

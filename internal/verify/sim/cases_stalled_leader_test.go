@@ -180,11 +180,26 @@ func TestSaturatedLeaderStaysLongerAfterAnElection(t *testing.T) {
 }
 
 func TestStalledLeaderStaysWhileWeakScopesCommit(t *testing.T) {
-	s := startStallScenario(t, threeNodes, "async", "majority")
-	s.confineLog("a1")
-	longestGap, leaders := s.observeWrites(8 * time.Second)
-	require.Empty(t, leaders)
-	require.Less(t, longestGap, time.Second)
+	for _, gateway := range []string{"a1", "a3"} {
+		t.Run(gateway, func(t *testing.T) {
+			s := startStallScenario(t, threeNodes, "async", "majority")
+			s.gateway = gateway
+			s.confineLog("a1")
+			longestGap, leaders := s.observeWrites(8 * time.Second)
+			require.Empty(t, leaders)
+			require.Less(t, longestGap, time.Second)
+		})
+	}
+}
+
+// The writes commit, but without a mirror the leader's own gateway passes on no receipt.
+func TestStalledLeaderResignsIfNoWeakReceiptReachesAClient(t *testing.T) {
+	s := startStallScenario(t, threeNodes, "async")
+	s.gateway = "a1"
+	sideFaults["every data channel"](s, newNodeSet(s.findLeader()))
+	_, leaders := s.observeWrites(maxStallGap)
+	require.Len(t, leaders, 1)
+	require.NotEqual(t, "a1", leaders[0])
 }
 
 // Only the stalled leader covers its table grant, so an election without fences would have to choose it again.
