@@ -5,11 +5,12 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/transport"
 )
 
-// A member's replicated addresses never change. If the configuration file has another peer address for a member, the
+// A member's replicated addresses never change. If the configuration file has another address for a member, the
 // data directories have been moved or copied, and a node cannot tell which. After a copy, the replicated addresses lead
 // to the original cluster, which has the same cluster ID and certificates. So such a node neither dials a replicated
 // address nor passes one on to a router or a client. See journal/bugs/f298-copy-dials-the-original.md.
@@ -36,46 +37,65 @@ func (n *node) isRelocated(member metadata.Member) bool {
 		n.options.DialAddresses[member.Name] != member.PeerAddress
 }
 
-// locateMembers returns members with the addresses that this node may use. If any member is relocated, those that the
-// configuration file omits have none.
+// isMovedOrCopied reports whether the configuration file contradicts the addresses of members. A copy on another machine
+// may keep peer addresses that are on loopback, so the client address counts too. Only this node's own does, because the
+// file may predate the return of a removed name with another one.
+func (n *node) isMovedOrCopied(members []metadata.Member) bool {
+	return slices.ContainsFunc(members, func(member metadata.Member) bool {
+		return n.isRelocated(member) || (member.Name == n.self.Name && member.ClientAddress != n.self.ClientAddress)
+	})
+}
+
+// locateMembers returns members with the addresses that this node may use. After a move or a copy, a member that the
+// configuration file omits has none until it has connected from its replicated address. A node that is added to this
+// cluster does so, and a node of the original never does.
 func (n *node) locateMembers(members []metadata.Member) []metadata.Member {
-	if !slices.ContainsFunc(members, n.isRelocated) {
+	if !n.isMovedOrCopied(members) {
 		return members
 	}
 	located := slices.Clone(members)
 	for i := range located {
 		member := &located[i]
-		if configured := n.findConfiguredMember(member.Name); configured == nil {
-			member.PeerAddress, member.ClientAddress, member.HTTPAddress = "", "", ""
-		} else if n.isRelocated(*member) {
-			member.PeerAddress = cmp.Or(n.options.DialAddresses[member.Name], configured.PeerAddress)
+		if configured := n.findConfiguredMember(member.Name); configured != nil {
+			if n.isRelocated(*member) {
+				member.PeerAddress = cmp.Or(n.options.DialAddresses[member.Name], configured.PeerAddress)
+			}
 			member.ClientAddress, member.HTTPAddress = configured.ClientAddress, configured.HTTPAddress
+		} else if !n.transport.HasPeer(transport.Peer{ID: member.ID, Name: member.Name, Address: member.PeerAddress}) {
+			member.PeerAddress, member.ClientAddress, member.HTTPAddress = "", "", ""
 		}
 	}
 	return located
 }
 
 // listPeers returns the transport's peers. It omits a member without an address, which the transport then dials only
-// after that member has connected and stated one. The other members keep their replicated addresses, which a node of
-// release 0.4.0 states as its own; transport.Config.DialAddresses overrides them.
+// after that member has connected and stated one. The other members keep their replicated addresses for
+// acceptsFormerAddress; transport.Config.DialAddresses overrides them.
 func (n *node) listPeers(members []metadata.Member) (peers []transport.Peer) {
 	for i, located := range n.locateMembers(members) {
-		switch {
-		case located.Name == n.self.Name:
-			peers = append(peers, transport.Peer{ID: located.ID, Name: located.Name, Address: located.PeerAddress})
-		case located.PeerAddress != "":
-			peers = append(peers, transport.Peer{ID: located.ID, Name: located.Name, Address: members[i].PeerAddress})
-		default:
+		peer := transport.Peer{ID: located.ID, Name: located.Name, Address: located.PeerAddress}
+		if located.Name != n.self.Name {
+			peer.Address, peer.IsRelocated = members[i].PeerAddress, n.isRelocated(members[i])
+		}
+		if located.PeerAddress != "" {
+			peers = append(peers, peer)
+		} else {
 			n.logger.Warn("the configuration file changes the members' addresses, so this node does not dial a member that "+
-				"the file omits; add that member to the file", "member", located.Name)
+				"the file omits until that member has connected; add it to the file", "member", located.Name)
 		}
 	}
 	return peers
 }
 
+// acceptsFormerAddress is transport.Config.AcceptsFormerAddress. A node of release 0.4.0 states its replicated address
+// wherever it runs, so that address identifies a member's former machine only once no member can run that release.
+func (n *node) acceptsFormerAddress(release api.Release) bool {
+	return !release.Supports(api.ClusterVersion5) && n.discovery.clusterVersion.Load() < api.ClusterVersion5
+}
+
 // locateState returns state with the result of locateMembers. state may be nil.
 func (n *node) locateState(state *metadata.State) *metadata.State {
-	if state == nil || !slices.ContainsFunc(state.Members, n.isRelocated) {
+	if state == nil || !n.isMovedOrCopied(state.Members) {
 		return state
 	}
 	located := *state
@@ -107,4 +127,6 @@ func (l *viewLocator) locateView(n *node, view metadata.View) metadata.View {
 	return output
 }
 
-func (n *node) newCaller() caller { return caller{name: n.self.Name, tls: n.options.TLS.NewConfig()} }
+func (n *node) newCaller() caller {
+	return caller{self: transport.Peer{Name: n.self.Name}, tls: n.options.TLS.NewConfig()}
+}

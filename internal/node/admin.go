@@ -93,7 +93,7 @@ func (n *node) callMember(ctx context.Context, member *metadata.Member, request 
 		addresses[member.Name] = n.self.PeerAddress
 	}
 	c := n.newCaller()
-	c.clusterID = n.discovery.membership.Load().ClusterID
+	c.self, c.clusterID = n.transport.GetSelf(), n.discovery.membership.Load().ClusterID
 	return <-c.callNodes(ctx, addresses, request, probeTimeout)
 }
 

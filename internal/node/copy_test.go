@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
@@ -119,6 +120,52 @@ func TestMovedClusterAddsAMemberWithoutARestart(t *testing.T) {
 	startUntilReady(added)
 	added.waitUntilAllConfirm()
 	added.requireSuccess("PUT", "bookings", "k", "v", "SCOPE", "all")
+
+	// The status needs an answer from each node, and has the addresses that routers get (F365).
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		status, err := connection.GetStatus(t.Context())
+		require.NoError(c, err)
+		require.Equal(c, added.member.ClientAddress, status.Nodes[3].ClientAddress)
+		require.EqualValues(c, "streaming", status.Nodes[3].State)
+	}, testTimeout, pollInterval)
+}
+
+// The data nodes move, and the witness stays. Their former machines start later, so the witness would pass on stamps that
+// refute the present disks (F363).
+func TestMemberThatStayedRefusesTheFormerMachinesOfMovedMembers(t *testing.T) {
+	t.Parallel()
+	originals := startCluster(configureNodes(t, "a1", "b1", "c1", "w1"))
+	former, moved := originals[:3], append(copyCluster(originals)[:3], originals[3])
+	var members []metadata.Member
+	for _, n := range moved {
+		members = append(members, n.member)
+	}
+	for _, n := range moved {
+		n.options.Members = members
+	}
+	startNodes(moved...)
+	moved[0].waitUntilAllConfirm()
+	for range 2 {
+		startUntilReady(former...)
+		former[0].waitForMetric(`quorate_peer_dropped_messages_total{channel="control"}`, 20)
+		stopNodes(former...)
+	}
+	for _, n := range moved[:3] {
+		n.requireSuccess("PUT", "bookings", "k", "v", "SCOPE", "all")
+		require.Less(t, n.getMetric(`quorate_events_total{event="disk_rejected"}`), 1.0)
+	}
+}
+
+// A copy on another machine can keep a peer address that is on loopback (F364).
+func TestCopyWithTheSamePeerAddressNamesItsOwnClientAddress(t *testing.T) {
+	t.Parallel()
+	original := startCluster(configureNodes(t, "a1"))[0]
+	n := copyCluster([]*testNode{original})[0]
+	n.options.Members[0].PeerAddress = original.member.PeerAddress
+	startUntilReady(n)
+	status, err := n.connectClient().GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, n.member.ClientAddress, status.Nodes[0].ClientAddress)
 }
 
 // Each cluster writes at least as far as the other, so only the epochs can tell their positions apart (F40).

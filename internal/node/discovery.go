@@ -77,7 +77,9 @@ type discovery struct {
 	membership atomic.Pointer[metadata.Membership]
 	isEmpty    atomic.Bool
 	isJoining  atomic.Bool
-	bootstraps chan bootstrapRequest
+	// clusterVersion is that of the latest state, also of the stored one before the disk check has passed.
+	clusterVersion atomic.Int64
+	bootstraps     chan bootstrapRequest
 	// startWait explains the wait of findLaterMembership. It is nil outside that.
 	startWait atomic.Pointer[error]
 	// abandonedID names the cluster that the next round of waitForCluster skips.
@@ -108,7 +110,7 @@ func (d *discovery) isReserved() bool {
 
 // caller makes calls under one node's name and certificate.
 type caller struct {
-	name string
+	self transport.Peer
 	tls  *tls.Config
 	// clusterID is empty if a node of any cluster may answer.
 	clusterID string
@@ -133,7 +135,7 @@ func (c caller) callNodes(
 			data, err := json.Marshal(request)
 			if err == nil {
 				target := transport.Peer{Name: name, Address: address}
-				data, err = transport.Call(ctx, c.tls, c.clusterID, c.name, target, data)
+				data, err = transport.Call(ctx, c.tls, c.clusterID, c.self, target, data)
 			}
 			if result.err = err; err == nil {
 				result.err = json.Unmarshal(data, &result.callResponse)

@@ -33,7 +33,7 @@ type InitOptions struct {
 }
 
 func (o *InitOptions) getCaller() caller {
-	return caller{name: cmp.Or(o.Name, o.Members[0].Name), tls: o.TLS}
+	return caller{self: transport.Peer{Name: cmp.Or(o.Name, o.Members[0].Name)}, tls: o.TLS}
 }
 
 func (o *InitOptions) getPeerAddresses() map[string]string {

@@ -87,6 +87,7 @@ func (i *instance) run(ctx context.Context) error {
 		if err := control.CheckStoredVersion(api.GetRelease(), info.State); err != nil {
 			return err
 		}
+		n.discovery.clusterVersion.Store(int64(info.State.GetClusterVersion()))
 	}
 	membership, err := i.findCluster(ctx, disk, info)
 	if membership == nil {
@@ -225,6 +226,7 @@ func (i *instance) publishView(view metadata.View) {
 	view = i.viewLocator.locateView(i.node, view)
 	if view.LatestState != i.getState() {
 		view.LatestState.RetainScopeTexts()
+		i.node.discovery.clusterVersion.Store(int64(view.LatestState.GetClusterVersion()))
 	}
 	if i.data != nil {
 		i.data.setView(view)

@@ -15,7 +15,7 @@ import (
 // is a node which runs but is cut off from the other members.
 func (n *testNode) replayProbeResponse() {
 	target := transport.Peer{Name: n.member.Name, Address: n.member.PeerAddress}
-	response, err := transport.Call(n.t.Context(), nil, "", "a1", target, []byte("{}"))
+	response, err := transport.Call(n.t.Context(), nil, "", transport.Peer{Name: "a1"}, target, []byte("{}"))
 	require.NoError(n.t, err)
 	require.Contains(n.t, string(response), `"cluster_version"`, "the node must have passed its disk check")
 	stopNodes(n)

@@ -26,6 +26,6 @@ func TestCallOfTheOwnNodeNeedsNoDNS(t *testing.T) {
 	joinNodes(a)
 	require.Eventually(t, func() bool { return name.GetReplyCount() > 0 }, testTimeout, time.Millisecond)
 	name.SetAnswer(dnstest.Answer{})
-	_, err := Call(t.Context(), nil, "", "a", a.peer, []byte("probe"))
+	_, err := Call(t.Context(), nil, "", Peer{Name: "a"}, a.peer, []byte("probe"))
 	require.NoError(t, err)
 }

@@ -183,14 +183,15 @@ func newPeerTLSConfig(identity *tls.Config) *tls.Config {
 	}
 }
 
-// Call sends one non-empty request from the node named caller to target's Config.HandleCall, and returns
-// the response. Unless clusterID is empty, a node of another cluster refuses the call. identity is as Config.TLS.
+// Call sends one non-empty request from caller to target's Config.HandleCall, and returns the response. Unless clusterID
+// is empty, a node of another cluster refuses the call. caller needs only a Name; if it has an Address, target checks that
+// as for a link. identity is as Config.TLS.
 func Call(
-	ctx context.Context, identity *tls.Config, clusterID, caller string, target Peer, request []byte,
+	ctx context.Context, identity *tls.Config, clusterID string, caller, target Peer, request []byte,
 ) ([]byte, error) {
 	d := dialer{
 		address: target.Address, tls: identity,
-		hello: hello{ClusterID: clusterID, From: Peer{Name: caller}, To: target.Name, Request: request},
+		hello: hello{ClusterID: clusterID, From: caller, To: target.Name, Request: request},
 	}
 	connection, err := d.dial(ctx)
 	if err != nil {

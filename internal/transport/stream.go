@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -28,6 +29,7 @@ type inboundConnection struct {
 type inboundStream struct {
 	id      string
 	peer    Peer
+	release api.Release
 	channel host.Channel
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -38,8 +40,11 @@ type inboundStream struct {
 	attached   chan struct{}
 }
 
-func newInboundStream(peer Peer, channel host.Channel) *inboundStream {
-	s := &inboundStream{id: rand.Text(), peer: peer, channel: channel, attached: make(chan struct{}, 1)}
+func newInboundStream(request *hello) *inboundStream {
+	s := &inboundStream{
+		id: rand.Text(), peer: request.From, release: request.Release, channel: request.Channel,
+		attached: make(chan struct{}, 1),
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

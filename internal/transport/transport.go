@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -39,7 +38,9 @@ type Config struct {
 	Settings string
 	// DialAddresses overrides the addresses of peers, by name.
 	DialAddresses map[string]string
-	Receive       Receiver
+	// AcceptsFormerAddress, if set, reports whether a relocated peer of release may state its replicated address.
+	AcceptsFormerAddress func(release api.Release) bool
+	Receive              Receiver
 	// FlushReceived, if set, follows one or more calls of Receive, before their goroutine waits for more input.
 	FlushReceived func(channel host.Channel)
 	// OnProgress, if set, is called about every progressInterval while the bytes of one message keep arriving.
@@ -56,6 +57,8 @@ type Peer struct {
 	ID      api.NodeID `json:"id"`
 	Name    string     `json:"name"`
 	Address string     `json:"address"`
+	// IsRelocated says that the member no longer runs at Address, but at its entry in Config.DialAddresses.
+	IsRelocated bool `json:"-"`
 }
 
 // Counters holds the totals of one channel.
@@ -130,7 +133,7 @@ func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 	}
 	t.names.SetAddresses(t.ctx, addresses)
 	for _, stream := range t.inbound {
-		if isOtherCluster || t.admitPeer(stream.peer) != nil {
+		if isOtherCluster || t.admitPeer(stream.peer, stream.release) != nil {
 			stream.cancel()
 		}
 	}
@@ -147,22 +150,6 @@ func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 
 func (t *Transport) getDialAddress(peer Peer) string {
 	return cmp.Or(t.config.DialAddresses[peer.Name], peer.Address)
-}
-
-// admitPeer records peer unless its ID belongs to another node, or it states another address than this node knows for it.
-// A copy of a member's data directory differs from the member in nothing else. The caller holds t.mutex.
-func (t *Transport) admitPeer(peer Peer) error {
-	switch known, isKnown := t.peers[peer.ID]; {
-	case !isKnown:
-		t.peers[peer.ID] = peer
-	case known.Name != peer.Name:
-		return fmt.Errorf("node ID %d belongs to %q, not to %.64q", peer.ID, known.Name, peer.Name)
-	case peer.Address != known.Address && peer.Address != t.getDialAddress(known):
-		return fmt.Errorf("node %q has the address %.300q, but node %q knows it at %q: either it runs from a copy of the "+
-			"data directory, or the two configuration files differ", peer.Name, peer.Address, t.config.Name,
-			t.getDialAddress(known))
-	}
-	return nil
 }
 
 // Send implements host.Host.Send. It is safe for concurrent use.

@@ -177,10 +177,10 @@ func TestHandshakeRefusals(t *testing.T) {
 
 func TestCallNeedsNoCluster(t *testing.T) {
 	b := startNode(t, Peer{Name: "b"}, Config{})
-	response, err := Call(t.Context(), nil, "", "a", b.peer, []byte("probe"))
+	response, err := Call(t.Context(), nil, "", Peer{Name: "a"}, b.peer, []byte("probe"))
 	require.NoError(t, err)
 	require.Equal(t, "a:probe", string(response))
-	_, err = Call(t.Context(), nil, "", "a", Peer{Name: "c", Address: b.peer.Address}, []byte("probe"))
+	_, err = Call(t.Context(), nil, "", Peer{Name: "a"}, Peer{Name: "c", Address: b.peer.Address}, []byte("probe"))
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorContains(t, err, `belongs to node "b"`)
 }

@@ -34,4 +34,6 @@ The first two are on the copy's side, so they also protect an original of releas
 
 **Cost.** Nodes whose files disagree on a peer address refuse each other's links, unless it is the replicated one. So addresses change only while all nodes are stopped, or by adding a node under a new name.
 
+A later check found three gaps: [F363](f363-former-machines-refute-a-moved-cluster.md), [F364](f364-router-of-a-copy-writes-to-the-original.md) and [F365](f365-added-member-of-a-moved-cluster.md).
+
 **Tests.** `TestCopyNeitherDialsNorNamesAnAddressOfTheOriginal`, `TestOriginalRefusesTheLinksOfACopy` and `TestMovedClusterAddsAMemberWithoutARestart` in `internal/node`.

@@ -36,7 +36,8 @@ func TestProxyReleasesAbandonedConnectionsToAPausedNode(t *testing.T) {
 	for range attemptCount {
 		callContext, cancelCall := context.WithCancel(ctx)
 		go func() {
-			_, _ = transport.Call(callContext, nil, "", "a2", transport.Peer{Name: "a1", Address: proxy.Addr().String()},
+			_, _ = transport.Call(callContext, nil, "", transport.Peer{Name: "a2"},
+				transport.Peer{Name: "a1", Address: proxy.Addr().String()},
 				nil)
 		}()
 		client, err := proxy.Accept()
