@@ -64,7 +64,12 @@ func (p *pool) openConnection(ctx context.Context, address string, generation ui
 	if err != nil {
 		return nil, "", err
 	}
-	socket, err := dial.Open(ctx, address, dial.Options{TLS: config}, dial.CompleteTLS)
+	dialOptions := dial.Options{TLS: config}
+	if p.pin.GetID() == "" {
+		// This connection selects the cluster, and the process's last answer of DNS may still lead to a former one.
+		dialOptions.FreshAnswerTimeout = p.options.DialTimeout / 2
+	}
+	socket, err := dial.Open(ctx, address, dialOptions, dial.CompleteTLS)
 	if err != nil {
 		return nil, "", err
 	}

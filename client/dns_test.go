@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -48,4 +49,29 @@ func TestFailoverToAnUnusedNodeNeedsNoDNS(t *testing.T) {
 	name.SetAnswer(dnstest.Answer{})
 	_, err := c.Put(t.Context(), "bookings", "key", []byte("value"))
 	require.NoError(t, err)
+}
+
+// The former cluster still runs, and the first connection decides which cluster a Client uses for good (F366).
+func TestNewClientFollowsAChangedRecordOfASlowResolver(t *testing.T) {
+	t.Parallel()
+	former := startConstantNode(t, receiptReply)
+	name := addHostName(former, dnstest.Answer{IPs: loopbackIPs})
+	options := client.Options{DialTimeout: time.Minute}
+	require.NoError(t, newClient(t, options, former).Connect(t.Context()))
+
+	name.SetAnswer(dnstest.Answer{IPs: []string{"127.0.0.2"}, Delay: 300 * time.Millisecond})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // Nothing listens at the new address.
+	defer cancel()
+	_, err := newClient(t, options, former).Put(ctx, "bookings", "key", []byte("value"))
+	require.Error(t, err)
+	require.Empty(t, former.getCommands())
+}
+
+func TestNewClientUsesTheLastAnswerOfASilentResolver(t *testing.T) {
+	t.Parallel()
+	node := startConstantNode(t, receiptReply)
+	name := addHostName(node, dnstest.Answer{IPs: loopbackIPs})
+	require.NoError(t, newClient(t, client.Options{}, node).Connect(t.Context()))
+	name.SetAnswer(dnstest.Answer{Release: t.Context().Done()})
+	require.NoError(t, newClient(t, client.Options{}, node).Connect(t.Context()))
 }

@@ -16,7 +16,7 @@ Also, a dial cancelled its lookup when it timed out, after 3 or 4 s. The system'
 - Nodes, routers and Go clients resolve every address that they may need as soon as they know it, and repeat that until each has one answer.
 - `Client.Connect`, and so the command line, waits up to `RetryTimeout` for the first name that resolves. `DialTimeout` starts after that.
 
-TLS gets the name, never the IP address, and every handshake identifies the node or its cluster. So an outdated address reaches no wrong peer.
+TLS gets the name, never the IP address, and every handshake identifies the node or its cluster. So an outdated address reaches no wrong peer, except for a client that has no cluster yet ([F366](f366-new-client-uses-an-outdated-answer.md)).
 
 | Rejected option | Against |
 |---|---|

@@ -14,12 +14,12 @@ const attemptDelay = 250 * time.Millisecond
 // connectSocket returns the first TCP connection that an IP address of address accepts. If it has begun with the last
 // answer of DNS, it adds the addresses of a later one. It does not wait for that once every attempt has failed, because a
 // caller must learn quickly that a node is down.
-func connectSocket(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
-	record := findHostRecord(address)
+func connectSocket(ctx context.Context, options *Options, address string) (net.Conn, error) {
+	dialer, record := &options.Dialer, findHostRecord(address)
 	if record == nil {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
-	pendingIPs, lookupEnded, err := record.resolveIPs(ctx)
+	pendingIPs, lookupEnded, err := record.resolveIPs(ctx, cmp.Or(options.FreshAnswerTimeout, defaultFreshAnswerTimeout))
 	if err != nil {
 		return nil, err
 	}

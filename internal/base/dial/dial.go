@@ -7,12 +7,16 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"time"
 )
 
 // Options configures Open. The zero value selects plain TCP.
 type Options struct {
 	// Dialer gets only IP addresses, so its timeouts do not bound a lookup.
 	Dialer net.Dialer
+	// FreshAnswerTimeout is how long after the start of a lookup the dial prefers its answer to the last one. The default
+	// is short, and suits only a caller whose handshake rejects another server at an outdated address.
+	FreshAnswerTimeout time.Duration
 	// WrapSocket, if set, returns the layer between the socket and TLS.
 	WrapSocket func(*net.TCPConn) net.Conn
 	// TLS may be nil. Its ServerName defaults to the host of the address.
@@ -23,7 +27,7 @@ type Options struct {
 // The end of ctx interrupts runHandshake, and has no effect once Open has returned. After an error the socket is
 // closed, without a TLS alert, which could block.
 func Open(ctx context.Context, address string, options Options, runHandshake func(net.Conn) error) (net.Conn, error) {
-	socket, err := connectSocket(ctx, &options.Dialer, address)
+	socket, err := connectSocket(ctx, &options, address)
 	if err != nil {
 		return nil, err
 	}

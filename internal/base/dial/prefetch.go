@@ -50,7 +50,7 @@ func (r *hostRecord) repeatUntilResolved(ctx context.Context) {
 // awaitFirstAnswer runs one lookup, unless the name has resolved before.
 func (r *hostRecord) awaitFirstAnswer(ctx context.Context) (err error) {
 	if len(r.getLastIPs()) == 0 {
-		_, _, err = r.resolveIPs(ctx)
+		_, _, err = r.resolveIPs(ctx, defaultFreshAnswerTimeout)
 	}
 	return err
 }

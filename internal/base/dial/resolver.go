@@ -13,13 +13,13 @@ import (
 //
 //   - Every dial asks again, so a changed record is followed.
 //   - The last answer is kept for the life of the process, and is used while the resolver fails or is slow. That includes
-//     "no such host", which name servers also answer during their own outages. An outdated address is harmless, because
-//     every caller's handshake identifies the other side.
+//     "no such host", which name servers also answer during their own outages. An outdated address is harmless where
+//     the caller's handshake identifies the other side. Any other caller raises Options.FreshAnswerTimeout.
 //   - A lookup outlives the dial that began it. The system's resolver waits 5 s for a lost reply or a dead name server,
 //     which exceeds every dial timeout, so a cancelled lookup would never succeed.
 
-// freshAnswerTimeout is how long after the start of a lookup a dial prefers its answer to the last one.
-const freshAnswerTimeout = 50 * time.Millisecond
+// defaultFreshAnswerTimeout is the default of Options.FreshAnswerTimeout.
+const defaultFreshAnswerTimeout = 50 * time.Millisecond
 
 // hostRecords maps each host name to its *hostRecord.
 var hostRecords sync.Map
@@ -82,7 +82,9 @@ func (r *hostRecord) runLookup(l *lookup) {
 
 // resolveIPs returns the answer of a lookup, or the last answer if that lookup fails or exceeds freshAnswerTimeout. In the
 // latter case lookupEnded is not nil, and signals that getLastIPs may have changed.
-func (r *hostRecord) resolveIPs(ctx context.Context) (ips []string, lookupEnded <-chan struct{}, err error) {
+func (r *hostRecord) resolveIPs(
+	ctx context.Context, freshAnswerTimeout time.Duration,
+) (ips []string, lookupEnded <-chan struct{}, err error) {
 	l, lastIPs := r.joinLookup(), r.getLastIPs()
 	var timeout <-chan time.Time
 	if len(lastIPs) > 0 {
