@@ -61,12 +61,6 @@ type socket struct {
 	release func()
 }
 
-// isLocal reports whether both ends are on one machine. The kernel gives such a connection its destination's address.
-func (s *socket) isLocal() bool {
-	local, isTCP := s.LocalAddr().(*net.TCPAddr)
-	return isTCP && local.IP.Equal(s.RemoteAddr().(*net.TCPAddr).IP)
-}
-
 // Close implements net.Conn. It sends no TLS alert, which could block.
 func (s *socket) Close() error {
 	defer s.release()

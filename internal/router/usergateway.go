@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -37,6 +38,8 @@ type userGateway struct {
 	clusterTime metadata.ClusterTime
 	// leader is the last dial of the present leader, or nil.
 	leader *leaderDial
+	// localLeader is the name of the last leader that was found to run on this router's machine, or empty.
+	localLeader string
 	// path carries the gateway's stream. It is leader.node, or else the pool's active node, or nil.
 	path *nodeConnection
 	// isMoving says that the stream is draining, and must then be reopened.
@@ -57,8 +60,6 @@ type leaderDial struct {
 	endedAt host.Time
 	// relayAt is when a replica takes the place of a missing node.
 	relayAt host.Time
-	// isLocal says that the leader runs on this router's machine.
-	isLocal bool
 }
 
 func (r *Router) newUserGateway(p *pool) *userGateway {
@@ -82,7 +83,7 @@ func (l *userGateway) Send(to api.NodeID, _ host.Channel, parts ...[]byte) {
 
 func (l *userGateway) sendBatch(batch *forward.RequestBatch) {
 	if l.path != nil {
-		batch.SharesLeaderMachine = batch.EnforcesRetention && l.leader != nil && l.leader.isLocal
+		batch.SharesLeaderMachine = batch.EnforcesRetention && l.leader != nil && l.leader.name == l.localLeader
 		l.path.link.enqueueBatch(batch)
 		l.path.link.flush()
 	}
@@ -257,17 +258,30 @@ func (l *userGateway) selectPath(now host.Time) *nodeConnection {
 	return active
 }
 
+// detectLocalLeader sets localLeader if member runs on this machine. It runs outside the loop.
+func (l *userGateway) detectLocalLeader(member *metadata.Member) {
+	if dial.IsLocal(member.ClientAddress) {
+		l.pool.router.loop.Post(func() {
+			if l.leader != nil && l.leader.name == member.Name {
+				l.localLeader = member.Name
+			}
+		})
+	}
+}
+
 func (l *userGateway) dialLeader(member *metadata.Member, relayAt host.Time) {
 	dial, p := &leaderDial{name: member.Name, relayAt: relayAt}, l.pool
 	l.leader = dial
 	go func() {
+		// A replica can relay the stream while the dial lasts, and the dial can be the first to resolve the host name.
+		l.detectLocalLeader(member)
 		node, err := p.openLink(p.ctx, member.ClientAddress)
+		l.detectLocalLeader(member)
 		if err != nil && p.ctx.Err() == nil {
 			p.router.failureLog.Do(func() { p.router.logger.Warn("cannot reach the leader directly", "error", err) })
 		}
 		p.router.loop.Post(func() {
 			dial.node = node
-			dial.isLocal = node != nil && node.link.connection.isLocal()
 			dial.endedAt = l.Now()
 			if node != nil && l.leader != dial {
 				node.close(errUnneeded)
