@@ -78,16 +78,19 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadat
 	}
 	s.advanceReads(sequencer)
 	sequencer.SequenceReady(now, s.queue, operationBudget)
+	s.removeReleased()
 	for s.admittedCount < s.openCount {
 		batch := s.batches.At(s.admittedCount)
 		if batch.waitsForClock(view) || !sequencer.Admit(now, s.queue, batch.opened, operationBudget) {
 			break
 		}
 		s.admittedCount++
-	}
-	for s.admittedCount > 0 && s.batches.Front().opened.IsReleased() {
-		s.queue.Deferrals.Acknowledge(s.batches.Front().DeferralCount)
-		s.popBatch()
+		if batch.opened.IsReleased() {
+			s.removeBatch(s.admittedCount - 1)
+		} else {
+			s.waiting.passBatch(batch)
+			s.updateSequenced()
+		}
 	}
 }
 

@@ -50,6 +50,7 @@ type stream struct {
 	// reading holds the batches that wait for hints or workers.
 	reading []*txn.Batch
 	queue   *txn.Queue
+	waiting waitingReport
 	waiters commit.Waiters
 	// deferralBytes of the queue's deferrals are charged to deferralAccount, which is nil for a node's own gateway.
 	deferralBytes   int
@@ -94,6 +95,10 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	s.receivedAt = now
 	s.stateVersion = batch.StateVersion
 	s.reply.Retention.IsEnforced, s.mirror.sharesLeaderMachine = batch.EnforcesRetention, batch.SharesLeaderMachine
+	if batch.AcceptsWaiting && !s.waiting.isAccepted {
+		s.waiting.isAccepted = true
+		s.updateSequenced()
+	}
 	s.isReplyDue = s.isReplyDue || len(batch.Requests) == 0
 	batch.receivedAt = now
 	if len(batch.Requests) > 0 {
@@ -139,24 +144,6 @@ func (s *stream) AddResponse() *api.Response {
 // GetWaiters implements commit.WaiterOwner.
 func (s *stream) GetWaiters() *commit.Waiters { return &s.waiters }
 
-// popBatch removes the first batch, and abandons its unsequenced requests.
-func (s *stream) popBatch() {
-	batch := s.batches.PopFront()
-	s.queuedBytes -= batch.bytes
-	s.reply.Sequenced = batch.Sequence
-	switch {
-	case batch.opened == nil:
-	case batch.opened.IsReleased():
-		batch.opened.Recycle()
-		batch.Recycle()
-	default: // Workers and the queue may still refer to its requests.
-		batch.opened.Abandon()
-	}
-	s.openCount = max(s.openCount-1, 0)
-	s.prefetchedCount = max(s.prefetchedCount-1, 0)
-	s.admittedCount = max(s.admittedCount-1, 0)
-}
-
 // refuseExpired refuses the requests that have been held for forward.HoldTimeout.
 func (s *stream) refuseExpired(now host.Time) {
 	for s.batches.Len() > 0 && now-s.batches.Front().receivedAt >= forward.HoldTimeout {
@@ -170,7 +157,7 @@ func (s *stream) refuseExpired(now host.Time) {
 				commit.Caller{Client: s, Tag: request.Tag, Kind: request.Kind}.Respond().Error = err
 			}
 		}
-		s.popBatch()
+		s.removeBatch(0)
 	}
 }
 
@@ -185,6 +172,7 @@ func (s *stream) applyGate(proof epochProof, rounds *roundPacer) {
 
 // flush sends the pending responses, which have passed the gate.
 func (s *stream) flush(now host.Time, h host.Host, unixMillis int64) {
+	s.reportWaiting(now)
 	responses := s.reply.Responses
 	for rest := responses; len(rest) > 0 || s.isReplyDue; s.isReplyDue = false {
 		count := 0
@@ -199,6 +187,7 @@ func (s *stream) flush(now host.Time, h host.Host, unixMillis int64) {
 		rest = rest[count:]
 		s.reply.Runs = s.timeline.AppendRuns(s.reply.Runs[:0], s.reply.Responses, h.Now())
 		h.Send(s.node, host.ChannelReply, forward.EncodeReplies(&s.reply))
+		s.reply.Waiting = forward.Waiting{}
 	}
 	clear(responses)
 	s.reply.Responses = responses[:0]

@@ -74,6 +74,28 @@ func TestSlowPrefetchDelaysOnlyItsOwnSession(t *testing.T) {
 	require.Zero(t, s.openCount)
 }
 
+func TestReplyNamesTheWaitingRequestsOnce(t *testing.T) {
+	f := newStreamFixture(t)
+	s := f.leader.streams.ready[0]
+	s.waiting.isAccepted = true
+	f.acceptBatch(0, newPut(4, 1, "other"))
+	f.acceptBatch(0, newPut(5, 1, "other"), newPut(6, slowSession, "ordered"))
+	require.EqualValues(t, 3, s.reply.Sequenced)
+	require.Equal(t, 2, s.batches.Len(), "a sequenced batch is not kept")
+
+	s.reportWaiting(f.Time)
+	require.Empty(t, s.reply.Waiting.Started, "a short wait causes no reply")
+	s.reportWaiting(f.Time + busyTickInterval)
+	s.reportWaiting(f.Time + 2*busyTickInterval)
+	expected := []forward.WaitingBatch{{Sequence: 1, Tags: []uint64{2}}, {Sequence: 3, Tags: []uint64{6}}}
+	require.Equal(t, expected, s.reply.Waiting.Started)
+	require.True(t, s.isReplyDue)
+
+	s.refuseExpired(f.Time + forward.HoldTimeout)
+	require.Equal(t, []uint64{1, 3}, s.reply.Waiting.Ended)
+	require.Zero(t, s.queuedBytes)
+}
+
 func TestOvertakingDiscardsOnlyWhatPrecedesTheResend(t *testing.T) {
 	f := newStreamFixture(t)
 	write := newPut(4, 0, "k")

@@ -50,7 +50,7 @@ func (set *streamSet) getDeferralAccount(user string) *fairshare.Account {
 // endStream releases what s holds. The caller removes it from ready.
 func (set *streamSet) endStream(s *stream) {
 	for s.batches.Len() > 0 {
-		s.popBatch()
+		s.removeBatch(0)
 	}
 	s.isReplaced = true
 	s.queue.Deferrals = txn.Deferrals{}

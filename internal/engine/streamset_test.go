@@ -18,7 +18,7 @@ func TestIdleRouterStreamsAreSkippedAndThenForgotten(t *testing.T) {
 		require.True(t, set.accept(1, 0, newBatch(router, 1)))
 	}
 	for _, s := range set.ready {
-		s.popBatch()
+		s.removeBatch(0)
 		s.isReplyDue = false
 	}
 	answered := set.ready[7]

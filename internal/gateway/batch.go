@@ -57,13 +57,14 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 	if g.credits != nil {
 		pacedUntil = max(pacedUntil, s.sentAt+g.credits.BatchInterval)
 	}
-	if now < pacedUntil && g.queues.unpipelinedBytes < pacingBytes {
+	// The calls of blocked sessions are no reason to send early.
+	if now < pacedUntil && (g.queues.unpipelinedBytes < pacingBytes || g.queues.blocked.Len() > 0) {
 		return pacedUntil
 	}
 	isHeldBack := func(call *Call) bool { return g.isHeldBack(call, now) }
-	for s.unsequencedBytes+g.batchWeight < min(s.windowBytes, g.options.WindowBytes) {
+	for g.getWindowBytes() < min(s.windowBytes, g.options.WindowBytes) {
 		call := g.queues.popNext(g.fitsLargeWindow, isHeldBack, now)
-		if call == nil && s.pipeline.hasCapacity(g.queues.pipelined.Len(), now) {
+		if call == nil && s.pipeline.hasCapacity(g.queues.pipelined.Len()+g.queues.blocked.Len(), now) {
 			call = g.queues.popPipelined(now)
 		}
 		if call == nil {
@@ -123,6 +124,7 @@ func (g *Gateway) addToBatch(request *api.Request, weight int, now host.Time) {
 	request.Tag = g.lastTag
 	g.batch = append(g.batch, *request)
 	g.batchWeight += weight
+	g.batchByteLimit += request.ReplyByteLimit
 	if g.batchWeight >= maxBatchBytes {
 		g.flushBatch(now)
 	}
@@ -134,13 +136,13 @@ func (g *Gateway) flushBatch(now host.Time) {
 	}
 	g.sendBatch(now)
 	g.stream.unsequenced.PushBack(sentBatch{
-		g.stream.sentSequence, g.batchWeight, now, g.stream.pipeline.closeBatch(now),
+		g.stream.sentSequence, g.batchWeight, g.batchByteLimit, now, g.stream.pipeline.closeBatch(now),
 	})
 	g.stream.unsequencedBytes += g.batchWeight
 	g.stream.unsettled.PushBack(tagRange{g.stream.sentSequence, g.batch[0].Tag, g.lastTag})
 	clear(g.batch)
 	g.batch = g.batch[:0]
-	g.batchWeight = 0
+	g.batchWeight, g.batchByteLimit = 0, 0
 }
 
 func (g *Gateway) sendThroughHost(batch *forward.RequestBatch) {
@@ -155,12 +157,13 @@ func (g *Gateway) sendBatch(now host.Time) {
 	if s.silentSince == 0 {
 		s.silentSince = now
 	}
+	isVersion5 := state.GetClusterVersion() >= api.ClusterVersion5
 	g.transmitBatch(&forward.RequestBatch{
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version - state.GrantUpdateCount,
 		DeferralCount: s.deferralCount, Requests: g.batch, HasServedInteractive: s.hasServedInteractive,
 		ClusterVersion:    state.ClusterVersion,
-		IsUnanswered:      s.isSilentFor(suspectTimeout, now) && state.GetClusterVersion() >= api.ClusterVersion5,
-		EnforcesRetention: state.GetClusterVersion() >= api.ClusterVersion5, MirroredWrites: s.delayed.outgoing,
+		IsUnanswered:      s.isSilentFor(suspectTimeout, now) && isVersion5,
+		EnforcesRetention: isVersion5, AcceptsWaiting: isVersion5, MirroredWrites: s.delayed.outgoing,
 	})
 	g.batchTimes.SentAt = g.host.Now()
 	g.batchTimes = new(stages.Batch)

@@ -58,7 +58,7 @@ func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now ho
 	for later := deferred.nextInSession; later != nil; later = later.nextInSession {
 		if g.stream.inFlight[later.Request.Tag] == later {
 			g.host.CountEvent("gateway_resend_after_deferral")
-			g.stream.removeCall(later)
+			g.removeCall(later)
 			later.queuedAt = now
 			calls = append(calls, later)
 		} else if !later.completed {

@@ -63,6 +63,10 @@ type progress struct {
 	isPipelined bool
 	// isOverdue says that the call is large and in flight, but has left the large window.
 	isOverdue bool
+	// isWaiting says that the call is in stream.waiting. If it is its session's first of its batch there,
+	// waitingBatchWeight is the weight of that batch.
+	isWaiting          bool
+	waitingBatchWeight int
 	// minByteLimit is the lowest ReplyByteLimit of a read's next attempt.
 	minByteLimit int
 	// queuedAt starts the LeaderTimeout of a queued call.
@@ -114,6 +118,7 @@ type Session struct {
 	unknownStreamNumber uint64
 	// memoryBytes and cost are the sums of getMemoryBytes and getCost of the incomplete calls.
 	memoryBytes, cost int
+	wait              sessionWait
 	// A call that was queued before pipelinedUntil is not interactive.
 	pipelinedUntil host.Time
 	// getReplyBytes and rangeReplyBytes are decaying maxima of the sizes of recent replies.

@@ -21,7 +21,8 @@
 //  3. It waits in the queues (queues.go). Small calls pass other sessions' large and pipelined ones. A call that waits
 //     here for LeaderTimeout fails. In flight it has no timeout while the leader answers probes, because its scope has one.
 //  4. Advance sends it in a batch (batch.go), as far as pacing, the leader's credits and the windows allow. The backlog
-//     thus stays here, where a call can still be refused, and not on the leader.
+//     thus stays here, where a call can still be refused, and not on the leader. A call that waits there for its reads
+//     leaves the windows, and delays only its own session (waiting.go).
 //  5. Receive matches the response to the attempt by its tag (stream.go). It retains a write whose receipt a failover
 //     could lose (retention.go), and with parallel reads it delays rows until the epoch is confirmed (epochcheck.go).
 //  6. Three responses return the call to stage 3: a deferral of a read whose reply is too large (bytelimit.go), the abort
@@ -190,10 +191,11 @@ type Gateway struct {
 	decodeValue func([]byte) ([]byte, *api.Error)
 
 	// batch holds the requests of the batch under construction; it is empty outside Advance.
-	batch       []api.Request
-	batchWeight int
-	batchTimes  *stages.Batch
-	responses   []api.Response
+	batch []api.Request
+	// batchByteLimit is the part of batchWeight that is for replies.
+	batchWeight, batchByteLimit int
+	batchTimes                  *stages.Batch
+	responses                   []api.Response
 }
 
 // New returns a Gateway. It refuses every call until the first SetView.

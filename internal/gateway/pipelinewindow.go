@@ -34,6 +34,10 @@ type pipelineWindow struct {
 	// cost is the sum of the unsequenced batches and of openBatch, the batch under construction.
 	cost      int
 	openBatch pipelinedCalls
+	// size is that of the last hasCapacity.
+	size int
+	// waitingCost is that of the calls in stream.waiting, which belong to waitingSessionCount sessions.
+	waitingCost, waitingSessionCount int
 	// roundTrip is the lowest since sampledAt, which is 0 before the first sample. The last round trip that was close
 	// to it ended at confirmedAt.
 	roundTrip              time.Duration
@@ -63,10 +67,27 @@ func (w *pipelineWindow) isSampleDue(now host.Time) bool {
 }
 
 func (w *pipelineWindow) hasCapacity(sessionCount int, now host.Time) bool {
+	w.size = baseWindowCost + sessionCount*sessionWindowCost + int(w.roundTrip/roundTripPerCost)
 	if w.isSampleDue(now) {
 		return w.cost == w.openBatch.cost && w.cost < baseWindowCost
 	}
-	return w.cost < baseWindowCost+sessionCount*sessionWindowCost+int(w.roundTrip/roundTripPerCost)
+	// Waiting calls count, because they queue for the leader's disk. But the other sessions together keep an equal part.
+	return w.cost < max(w.size-w.waitingCost, w.size/(w.waitingSessionCount+1))
+}
+
+// isFull reports whether the window has no capacity for the sessions with waiting calls.
+func (w *pipelineWindow) isFull() bool { return w.cost+w.waitingCost >= w.size }
+
+// addWaitingCost adds cost, which may be negative, to the window and to one session's sum.
+func (w *pipelineWindow) addWaitingCost(sessionCost *int, cost int) {
+	if *sessionCost == 0 {
+		w.waitingSessionCount++
+	}
+	*sessionCost += cost
+	w.waitingCost += cost
+	if *sessionCost == 0 {
+		w.waitingSessionCount--
+	}
 }
 
 func (w *pipelineWindow) addCall(call *Call) {

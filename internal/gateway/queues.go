@@ -16,6 +16,8 @@ type sendQueues struct {
 	// bulk, congested and pipelined hold no empty queue. The queues in congested return to bulk once per tickInterval.
 	// pipelined holds those whose first call needs the pipeline window, so neither window blocks the other's calls.
 	bulk, congested, pipelined deque.Deque[*bulkQueue]
+	// blocked holds the queues whose first call waits for its session's calls at the leader, as waiting.go explains.
+	blocked deque.Deque[*bulkQueue]
 	// bySession lacks the queues of calls without a Session, which have one each.
 	bySession map[*Session]*bulkQueue
 	count     int
@@ -40,7 +42,7 @@ func (q *sendQueues) push(call *Call) {
 	q.countCall(call, 1)
 	call.updateByteLimit()
 	queue := q.bySession[call.Session]
-	if queue == nil && !call.isLarge() && !call.isPipelined {
+	if queue == nil && !call.isLarge() && !call.isPipelined && !call.isBlocked() {
 		q.small.PushBack(call)
 		return
 	}
@@ -71,6 +73,10 @@ func (q *sendQueues) popNext(fitsLargeWindow, isHeldBack func(*Call) bool, now h
 	for q.bulk.Len() > 0 {
 		queue := q.bulk.Front()
 		call := queue.calls.Front()
+		if call.isBlocked() {
+			q.blocked.PushBack(q.bulk.PopFront())
+			continue
+		}
 		call.updateByteLimit()
 		if call.isLarge() && !fitsLargeWindow(call) {
 			break
@@ -96,7 +102,13 @@ func (q *sendQueues) popNext(fitsLargeWindow, isHeldBack func(*Call) bool, now h
 
 // retireIfCongested removes the calls that wait for their own client from the caller's backlog.
 func (q *bulkQueue) retireIfCongested() {
-	if !q.isRetired && q.calls.Front().isCongested() {
+	if q.calls.Front().isCongested() {
+		q.retireCalls()
+	}
+}
+
+func (q *bulkQueue) retireCalls() {
+	if !q.isRetired {
 		q.isRetired = true
 		for call := range q.calls.Iter() {
 			call.Ticket.Retire()
@@ -111,7 +123,7 @@ func (q *sendQueues) popPipelined(now host.Time) (call *Call) {
 		queue := q.pipelined.PopFront()
 		queue.servedAt = now
 		queue.calls.Front().updateByteLimit()
-		if queue.calls.Front().needsPipelineWindow() {
+		if first := queue.calls.Front(); first.needsPipelineWindow() && !first.isBlocked() {
 			call = q.popFrom(&queue.calls)
 		}
 		q.scheduleQueue(queue)
@@ -125,11 +137,20 @@ func (q *sendQueues) resumeCongested() {
 	}
 }
 
+// resumeUnblocked follows each reply.
+func (q *sendQueues) resumeUnblocked() {
+	for range q.blocked.Len() {
+		q.scheduleQueue(q.blocked.PopFront())
+	}
+}
+
 // scheduleQueue appends queue to the list that serves its first call, or removes it if it is empty.
 func (q *sendQueues) scheduleQueue(queue *bulkQueue) {
 	switch {
 	case queue.calls.Len() == 0:
 		delete(q.bySession, queue.session)
+	case queue.calls.Front().isBlocked():
+		q.blocked.PushBack(queue)
 	case queue.calls.Front().needsPipelineWindow():
 		q.pipelined.PushBack(queue)
 	default:
@@ -140,7 +161,7 @@ func (q *sendQueues) scheduleQueue(queue *bulkQueue) {
 // visitQueues lets visit remove calls from each bulk queue, and keeps the order of the queues.
 func (q *sendQueues) visitQueues(visit func(queue *bulkQueue)) {
 	q.resumeCongested()
-	for _, list := range []*deque.Deque[*bulkQueue]{&q.bulk, &q.pipelined} {
+	for _, list := range []*deque.Deque[*bulkQueue]{&q.blocked, &q.bulk, &q.pipelined} {
 		for range list.Len() {
 			queue := list.PopFront()
 			visit(queue)

@@ -47,6 +47,7 @@ type stream struct {
 	unsequencedBytes int
 	// unsettled holds the non-empty batches above ReplyBatch.Settled.
 	unsettled deque.Deque[tagRange]
+	waiting   waitingCalls
 	// windowBytes limits unsequencedBytes. It is below Options.WindowBytes only during the slow start.
 	windowBytes   int
 	orderCheck    orderCheck
@@ -59,10 +60,11 @@ type stream struct {
 }
 
 type sentBatch struct {
-	sequence  uint64
-	size      int
-	sentAt    host.Time
-	pipelined pipelinedCalls
+	sequence uint64
+	// byteLimit is the part of size that is for replies.
+	size, byteLimit int
+	sentAt          host.Time
+	pipelined       pipelinedCalls
 }
 
 func (s *stream) isOpen() bool { return s.id.Number != 0 }
@@ -112,6 +114,7 @@ func (g *Gateway) maintainStream(now host.Time, interval time.Duration) {
 func (g *Gateway) closeStream() {
 	var calls []*Call
 	for _, call := range g.stream.inFlight {
+		g.releaseWaitingCall(call)
 		call.ambiguous = true
 		if call.lostConnectionCount <= maxLostConnectionCount {
 			call.queuedAt = max(call.queuedAt, g.stream.receivedAt)
@@ -182,14 +185,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	g.leaderHealth = LeaderHealth{
 		IsServing: batch.Contact.Position != api.Position{}, WriteOutage: batch.Contact.WriteOutage,
 	}
-	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
-		sequenced := s.unsequenced.PopFront()
-		g.pacer.ObserveRoundTrip(now - sequenced.sentAt)
-		s.unsequencedBytes -= sequenced.size
-		s.windowBytes = min(s.windowBytes+slowStartGain*sequenced.size, g.options.WindowBytes)
-		s.pipeline.releaseBatch(&sequenced, now)
-	}
-	s.largeWindow.releaseOverdue(batch.Sequenced, now)
+	g.releaseSequenced(batch, now)
 	s.epochCheck.isEnabled = batch.Contact.HasParallelReads
 	s.epochCheck.unconfirmedTag = batch.UnconfirmedTag
 	g.releaseConfirmedReads(now)
@@ -207,7 +203,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 		case s.epochCheck.mustHold(response):
 			s.epochCheck.held = append(s.epochCheck.held, *response)
 		case response.IsDeferred():
-			s.removeCall(call)
+			g.removeCall(call)
 			g.requeueDeferred(call, response, now)
 		case response.IsReceiptAbove(batch.Contact.Position.Epoch, batch.Contact.SafeIndex):
 			g.acceptUnsafeReceipt(call, response, batch, now)
@@ -216,15 +212,40 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 		}
 	}
 	g.acceptCredits(batch)
+	g.queues.resumeUnblocked()
+	g.retireBlocked(now)
+}
+
+// releaseSequenced removes the batches that the leader has passed from the windows.
+func (g *Gateway) releaseSequenced(batch *forward.ReplyBatch, now host.Time) {
+	s, started := &g.stream, batch.Waiting.Started
+	for _, sequence := range batch.Waiting.Ended {
+		g.endWaiting(sequence, now)
+	}
+	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
+		sequenced := s.unsequenced.PopFront()
+		g.pacer.ObserveRoundTrip(now - sequenced.sentAt)
+		s.unsequencedBytes -= sequenced.size
+		s.windowBytes = min(s.windowBytes+slowStartGain*sequenced.size, g.options.WindowBytes)
+		s.pipeline.releaseBatch(&sequenced, now)
+		if len(started) > 0 && started[0].Sequence == sequenced.sequence {
+			g.startWaiting(&sequenced, started[0], now)
+			started = started[1:]
+		}
+	}
+	s.largeWindow.releaseOverdue(batch.Sequenced, now)
 }
 
 func (g *Gateway) finishAttempt(call *Call, response *api.Response, now host.Time) {
-	g.stream.removeCall(call)
+	g.removeCall(call)
 	g.stream.observeCompletion(call)
 	g.resolveCall(call, response, now)
 }
 
-func (s *stream) removeCall(call *Call) {
+// removeCall removes call from the stream.
+func (g *Gateway) removeCall(call *Call) {
+	s := &g.stream
+	g.releaseWaitingCall(call)
 	delete(s.inFlight, call.Request.Tag)
 	if call.isLarge() {
 		s.largeWindow.removeCall(call)

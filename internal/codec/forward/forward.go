@@ -60,6 +60,8 @@ type RequestBatch struct {
 	IsUnanswered bool
 	// HasServedInteractive says that the gateway has answered a client without a pipeline since its last batch.
 	HasServedInteractive bool
+	// AcceptsWaiting says that the gateway follows ReplyBatch.Waiting. It needs api.ClusterVersion5.
+	AcceptsWaiting bool
 	// EnforcesRetention says that the gateway follows ReplyBatch.Retention. It needs api.ClusterVersion5, and so do the
 	// next two fields.
 	EnforcesRetention bool
@@ -78,9 +80,11 @@ type ReplyBatch struct {
 	// Sequence counts the stream's reply batches from 1. It is 0 if Reset is set.
 	Sequence uint64
 	// Sequenced is the Sequence of the last request batch that the leader has sequenced or refused,
-	// together with all earlier ones. The gateway bounds the bytes that it sends beyond it.
+	// together with all earlier ones, apart from Waiting. The gateway bounds the bytes that it sends beyond it.
 	Sequenced uint64
-	// Settled is the Sequence up to which the commit index has passed every batch's entries. Those requests use no credit.
+	Waiting   Waiting
+	// Settled is the Sequence up to which the commit index has passed every batch's entries. Those requests use no credit,
+	// unless they are in Waiting.
 	Settled uint64
 	// UnconfirmedTag, unless 0, is the first tag that no confirmation of the epoch has followed. See IsUnconfirmed.
 	UnconfirmedTag uint64

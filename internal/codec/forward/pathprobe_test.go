@@ -19,6 +19,6 @@ func TestPathProbeRoundTrip(t *testing.T) {
 	require.Error(t, err)
 	_, err = DecodeRequests(payload)
 	require.Error(t, err)
-	stream, _, _ := PeekReplies(payload)
+	stream := PeekStream(payload)
 	require.Zero(t, stream, "a node would pass the probe to a router")
 }

@@ -12,8 +12,8 @@ import (
 // A reply batch is encoded as follows.
 //
 //	batch    = version router run number sequence sequenced settled credits position stale_index reserved
-//	            safe_index write_outage flags [unconfirmed_tag] [time] [names] [retention] reset response_count
-//	            response... runs
+//	            safe_index write_outage flags [unconfirmed_tag] [time] [names] [retention] [waiting] reset
+//	            response_count response... runs
 //	names    = name...                                                                        one for each slot
 //	response = kind tag reserved failed ( error | receipt | read | receipt read )             by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
@@ -30,7 +30,14 @@ const (
 
 // Each of these but the first announces one of the optional fields, in their order. Only a leader of release 0.4.0
 // sends its time, which the decoder skips.
-const flagInteractiveClients, flagParallelReads, flagTime, flagNodeNames, flagRetention byte = 1, 2, 4, 8, 16
+const (
+	flagInteractiveClients byte = 1 << iota
+	flagParallelReads
+	flagTime
+	flagNodeNames
+	flagRetention
+	flagWaiting
+)
 
 // EstimateResponseSize returns an upper bound on the encoded size of response.
 func EstimateResponseSize(response *api.Response) int {
@@ -99,7 +106,7 @@ func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 	contact := &batch.Contact
 	buffer = append(buffer, encodeFlag(contact.HasInteractiveClients, flagInteractiveClients)|
 		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(batch.NodeNames != nil, flagNodeNames)|
-		encodeFlag(batch.Retention.IsEnforced, flagRetention))
+		encodeFlag(batch.Retention.IsEnforced, flagRetention)|encodeFlag(!batch.Waiting.isEmpty(), flagWaiting))
 	if contact.HasParallelReads {
 		buffer = wire.AppendUint(buffer, batch.UnconfirmedTag)
 	}
@@ -111,11 +118,14 @@ func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 	if batch.Retention.IsEnforced {
 		buffer = appendRetention(buffer, batch)
 	}
+	if !batch.Waiting.isEmpty() {
+		buffer = appendWaiting(buffer, &batch.Waiting)
+	}
 	return buffer
 }
 
 func readFlags(reader *wire.Reader, batch *ReplyBatch) {
-	flags := readEnum(reader, flagInteractiveClients|flagParallelReads|flagTime|flagNodeNames|flagRetention)
+	flags := readEnum(reader, flagInteractiveClients|flagParallelReads|flagTime|flagNodeNames|flagRetention|flagWaiting)
 	batch.Contact.HasInteractiveClients = flags&flagInteractiveClients != 0
 	batch.Contact.HasParallelReads = flags&flagParallelReads != 0
 	if batch.Contact.HasParallelReads {
@@ -133,14 +143,15 @@ func readFlags(reader *wire.Reader, batch *ReplyBatch) {
 	if flags&flagRetention != 0 {
 		readRetention(reader, batch)
 	}
+	if flags&flagWaiting != 0 {
+		batch.Waiting = readWaiting(reader)
+	}
 }
 
-// PeekReplies returns the Stream, Sequenced and Reset of an encoded batch, without validating the rest.
-func PeekReplies(payload []byte) (stream StreamID, sequenced uint64, isReset bool) {
-	reader := wire.NewReader(payload)
-	stream, _ = readHeader(reader) // The stream is then zero, and DecodeReplies reports the error.
-	isReset = reader.Uint() == 0
-	return stream, reader.Uint(), isReset
+// PeekStream returns the Stream of an encoded request or reply batch, without validating the rest.
+func PeekStream(payload []byte) StreamID {
+	stream, _ := readHeader(wire.NewReader(payload)) // The stream is then zero, and decoding reports the error.
+	return stream
 }
 
 // DecodeReplies decodes and validates a batch. The result aliases payload.

@@ -45,6 +45,9 @@ const reservedValue uint64 = math.MaxUint64
 // flagUnanswered stands for RequestBatch.IsUnanswered.
 const flagUnanswered byte = 4
 
+// flagAcceptsWaiting stands for RequestBatch.AcceptsWaiting.
+const flagAcceptsWaiting byte = 64
+
 // Only flagMirroredWrites is followed by writes.
 const flagEnforcesRetention, flagSharesLeaderMachine, flagMirroredWrites byte = 8, 16, 32
 
@@ -101,7 +104,7 @@ func AppendRequests(buffer []byte, batch *RequestBatch) []byte {
 	buffer = appendHeader(buffer, batch.Stream)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
 	flags := encodeFlag(batch.HasServedInteractive, flagServedInteractive) | flagAcceptsNames |
-		encodeFlag(batch.IsUnanswered, flagUnanswered) |
+		encodeFlag(batch.IsUnanswered, flagUnanswered) | encodeFlag(batch.AcceptsWaiting, flagAcceptsWaiting) |
 		encodeFlag(batch.EnforcesRetention, flagEnforcesRetention) |
 		encodeFlag(batch.SharesLeaderMachine, flagSharesLeaderMachine) |
 		encodeFlag(len(batch.MirroredWrites) > 0, flagMirroredWrites)
@@ -182,10 +185,11 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 		DeferralCount: reader.Uint(),
 	}
 	batch.ClusterVersion = clusterVersion
-	flags := readEnum(reader, flagServedInteractive|flagAcceptsNames|flagUnanswered|
+	flags := readEnum(reader, flagServedInteractive|flagAcceptsNames|flagUnanswered|flagAcceptsWaiting|
 		flagEnforcesRetention|flagSharesLeaderMachine|flagMirroredWrites)
 	batch.HasServedInteractive = flags&flagServedInteractive != 0
 	batch.IsUnanswered = flags&flagUnanswered != 0
+	batch.AcceptsWaiting = flags&flagAcceptsWaiting != 0
 	batch.EnforcesRetention = flags&flagEnforcesRetention != 0
 	batch.SharesLeaderMachine = flags&flagSharesLeaderMachine != 0
 	if flags&flagMirroredWrites != 0 {

@@ -123,6 +123,10 @@ func (s *Sequencer) OpenBatch(requests []api.Request, prepared *Batch) *Batch {
 	}
 	batch.appliedIndex = min(s.appliedIndex, readIndex)
 	batch.storedIndex = readIndex
+	// Behind a waiting batch, the released ones would accumulate.
+	for s.batches.Len() > 0 && s.batches.Back().isReleased {
+		s.batches.PopBack()
+	}
 	// SetApplied looks only at the first batch.
 	for i := s.batches.Len() - 1; i >= 0 && s.batches.At(i).storedIndex > readIndex; i-- {
 		earlier := s.batches.At(i)

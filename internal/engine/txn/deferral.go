@@ -24,7 +24,7 @@ const deferralBytes = 80
 // GetBytes returns the memory that d holds.
 func (d *Deferrals) GetBytes() int { return d.peakCount * deferralBytes }
 
-// Acknowledge forgets the deferrals that a batch knew. That batch and all earlier ones have been sequenced.
+// Acknowledge forgets the deferrals that a batch knew. No earlier batch has an unsequenced request.
 func (d *Deferrals) Acknowledge(count uint64) {
 	for d.acknowledgedCount < count && d.sessions.Len() > 0 {
 		d.acknowledgedCount++

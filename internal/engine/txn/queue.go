@@ -24,6 +24,8 @@ type Queue struct {
 	// unconfirmed holds the first requests of lists that wait until confirmedTag reaches their Tag.
 	unconfirmed  []*prefetchedRequest
 	confirmedTag uint64
+	// releasedCount counts the batches that SequenceReady has released since TakeReleasedCount.
+	releasedCount int
 }
 
 // NewQueue returns a Queue whose responses go to client, at once or later.
@@ -83,7 +85,9 @@ func (s *Sequencer) SequenceReady(now host.Time, q *Queue, operationBudget *int)
 			if r.state == stateUnconfirmed {
 				continue
 			}
-			r.batch.releaseIfSequenced()
+			if r.batch.releaseIfSequenced() {
+				q.releasedCount++
+			}
 		}
 		next := r.nextInSession
 		r.nextInSession = nil
@@ -97,10 +101,17 @@ func (s *Sequencer) SequenceReady(now host.Time, q *Queue, operationBudget *int)
 	}
 }
 
-func (b *Batch) releaseIfSequenced() {
+// TakeReleasedCount returns the number of batches that SequenceReady has released since the last call.
+func (q *Queue) TakeReleasedCount() (count int) {
+	count, q.releasedCount = q.releasedCount, 0
+	return count
+}
+
+func (b *Batch) releaseIfSequenced() (isReleased bool) {
 	if b.sequencedCount == len(b.requests) {
 		b.Release()
 	}
+	return b.isReleased
 }
 
 // Abandon releases the batch, and lets the later requests of its sessions continue without its unsequenced ones.

@@ -141,6 +141,15 @@ func (r *prefetchedRequest) markReadyIfRead() {
 	}
 }
 
+// dropRows frees what a read has fetched. Its batch may wait for another request, and the gateway then no longer counts
+// this one's reply byte limit.
+func (r *prefetchedRequest) dropRows() {
+	if r.Kind.IsRead() {
+		r.keys[0].Value.Data = nil
+		r.query = nil
+	}
+}
+
 func (r *prefetchedRequest) countUnreadKeys() (count int) {
 	for i := range r.keys {
 		if r.keys[i].NeedsValue {

@@ -179,6 +179,7 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 	deferrals.knownCount = request.batch.DeferralCount
 	if request.Session != 0 && deferrals.isBlocked(request.Session) {
 		request.state = stateDiscarded
+		request.dropRows()
 		request.batch.sequencedCount++
 		return
 	}
@@ -201,6 +202,7 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 			deferrals.blockSession(request.Session)
 		}
 	}
+	request.dropRows()
 	request.batch.sequencedCount++
 }
 

@@ -77,7 +77,7 @@ func (l *testLink) sendBatch(streamNumber uint64, requests ...api.Request) forwa
 	_, _ = l.Write(routerlink.AppendMessage(nil, routerlink.KindBatch, 0, forward.EncodeRequests(&batch)))
 	select {
 	case payload := <-l.fixture.sent:
-		stream, _, _ := forward.PeekReplies(payload) // Both kinds of batch start with the stream.
+		stream := forward.PeekStream(payload)
 		return stream
 	case <-l.ended:
 		return forward.StreamID{}
@@ -131,6 +131,25 @@ func TestBatchIsChargedUntilTheLeaderHasDroppedIt(t *testing.T) {
 	require.Equal(t, weight, f.Links.GetLinkBytes())
 	f.runOnLoop(func() { f.Links.ExpireRouterStreams(2 * time.Hour) })
 	require.Zero(t, f.Links.GetLinkBytes())
+}
+
+func TestWaitingBatchAloneStaysCharged(t *testing.T) {
+	t.Parallel()
+	f := newLinkFixture(t)
+	f.runOnLoop(func() { f.Links.ExpireRouterStreams(time.Hour) })
+	l, write := f.openLink("r"), newStoredWrite("t", nil)
+	stream := l.sendBatch(1, write)
+	weight := f.Links.GetLinkBytes()
+	started := forward.Waiting{Started: []forward.WaitingBatch{{Sequence: 1, Tags: []uint64{1}}}}
+	f.receiveReply(forward.ReplyBatch{Stream: stream, Sequence: 1, Sequenced: 1, Waiting: started})
+	require.Equal(t, weight, f.Links.GetLinkBytes())
+	f.receiveReply(forward.ReplyBatch{Stream: stream, Sequence: 2, Sequenced: 1, Waiting: forward.Waiting{Ended: []uint64{1}}})
+	require.Zero(t, f.Links.GetLinkBytes())
+
+	stream = l.sendBatch(2, write)
+	f.receiveReply(forward.ReplyBatch{Stream: stream, Sequence: 1, Sequenced: 1, Waiting: started})
+	f.receiveReply(forward.ReplyBatch{Stream: l.sendBatch(3, write), Sequence: 1, Sequenced: 1})
+	require.Zero(t, f.Links.GetLinkBytes(), "the leader discards the waiting batches of a replaced stream")
 }
 
 func TestStreamsAreLimitedAcrossReconnects(t *testing.T) {

@@ -85,9 +85,8 @@ func (a *linkAccess) countRequests(streamNumber uint64, requestCount int) {
 	a.unansweredCount.Add(int64(requestCount))
 }
 
-// sendReplies runs on the loop. payload is the leader's forward.ReplyBatch.
-func (l *link) sendReplies(payload []byte) {
-	header, responseCount := forward.PeekReplyHeader(payload)
+// sendReplies runs on the loop. payload is the leader's forward.ReplyBatch, which has header and responseCount.
+func (l *link) sendReplies(payload []byte, header *forward.ReplyBatch, responseCount int) {
 	switch a := &l.access; {
 	case header.Stream.Number != a.streamNumber:
 	case header.Reset:
@@ -96,7 +95,7 @@ func (l *link) sendReplies(payload []byte) {
 		a.unansweredCount.Add(-int64(responseCount))
 	}
 	if responseCount == 0 && l.access.isRestricted.Load() {
-		payload = encodeRedactedReply(header)
+		payload = encodeRedactedReply(*header)
 	}
 	l.enqueue(routerlink.KindBatch, 0, payload)
 }

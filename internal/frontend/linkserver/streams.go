@@ -23,9 +23,10 @@ type routerStream struct {
 	// link has carried the last batch, and gets the replies. It is nil once it has ended.
 	link *link
 	// linkCount links have joined and not ended. The last one ended at leftAt.
-	linkCount   int
-	leftAt      host.Time
-	unsequenced deque.Deque[reservedBatch]
+	linkCount int
+	leftAt    host.Time
+	// unsequenced holds the batches above forward.ReplyBatch.Sequenced, and waiting the exceptions below it.
+	unsequenced, waiting deque.Deque[reservedBatch]
 }
 
 // reservedBatch holds weight bytes of the links' budget until the leader has sequenced or discarded the batch.
@@ -68,26 +69,53 @@ func (l *link) leaveStream() {
 
 // ForwardReplies runs on the loop, and reports whether payload is a router's.
 func (s *Server) ForwardReplies(payload []byte) bool {
-	id, sequenced, isReset := forward.PeekReplies(payload)
+	id := forward.PeekStream(payload)
 	stream := s.streams[id.Router]
 	if stream == nil {
 		return id.Router != 0
 	}
+	header, responseCount := forward.PeekReplyHeader(payload)
 	if stream.link != nil {
-		stream.link.sendReplies(payload)
+		stream.link.sendReplies(payload, &header, responseCount)
 	}
 	// A reset does not say that the leader has discarded the earlier batches.
-	if !isReset {
-		s.releaseBatches(stream, func(batch reservedBatch) bool {
-			return batch.streamNumber < id.Number || (batch.streamNumber == id.Number && batch.sequence <= sequenced)
-		})
+	if !header.Reset {
+		s.releaseSequenced(stream, &header)
 	}
 	return true
 }
 
-func (s *Server) releaseBatches(stream *routerStream, hasEnded func(reservedBatch) bool) {
-	for stream.unsequenced.Len() > 0 && hasEnded(stream.unsequenced.Front()) {
-		batch := stream.unsequenced.PopFront()
+// releaseSequenced releases the batches that the leader no longer keeps, according to reply.
+func (s *Server) releaseSequenced(stream *routerStream, reply *forward.ReplyBatch) {
+	number := reply.Stream.Number
+	releaseUpTo := func(sequence uint64) {
+		s.releaseBatches(&stream.unsequenced, func(batch reservedBatch) bool {
+			return batch.streamNumber < number || (batch.streamNumber == number && batch.sequence <= sequence)
+		})
+	}
+	for _, started := range reply.Waiting.Started {
+		releaseUpTo(started.Sequence - 1)
+		if stream.unsequenced.Len() > 0 && stream.unsequenced.Front().matches(number, started.Sequence) {
+			stream.waiting.PushBack(stream.unsequenced.PopFront())
+		}
+	}
+	releaseUpTo(reply.Sequenced)
+	s.releaseBatches(&stream.waiting, func(batch reservedBatch) bool { return batch.streamNumber < number })
+	for _, sequence := range reply.Waiting.Ended {
+		if i := stream.waiting.Index(func(batch reservedBatch) bool { return batch.matches(number, sequence) }); i >= 0 {
+			batch := stream.waiting.Remove(i)
+			s.budget.Release(batch.owner, batch.weight)
+		}
+	}
+}
+
+func (b reservedBatch) matches(streamNumber, sequence uint64) bool {
+	return b.streamNumber == streamNumber && b.sequence == sequence
+}
+
+func (s *Server) releaseBatches(batches *deque.Deque[reservedBatch], hasEnded func(reservedBatch) bool) {
+	for batches.Len() > 0 && hasEnded(batches.Front()) {
+		batch := batches.PopFront()
 		s.budget.Release(batch.owner, batch.weight)
 	}
 }
@@ -99,7 +127,9 @@ func (s *Server) expireStreams(now host.Time) {
 	}
 	s.expireAt = now + time.Second
 	for router, stream := range s.streams {
-		s.releaseBatches(stream, func(batch reservedBatch) bool { return now-batch.sentAt > forward.HoldTimeout })
+		isExpired := func(batch reservedBatch) bool { return now-batch.sentAt > forward.HoldTimeout }
+		s.releaseBatches(&stream.unsequenced, isExpired)
+		s.releaseBatches(&stream.waiting, isExpired)
 		if stream.linkCount == 0 && now-stream.leftAt > 2*forward.RouterStreamTimeout {
 			delete(s.streams, router)
 			s.streamBudget.Release(stream.owner, 1)

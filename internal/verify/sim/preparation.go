@@ -34,6 +34,12 @@ func (o observedStore) Get(table api.TableID, key []byte, options storedvalue.Re
 	if options.MemoryOnly && !o.drawIsInMemory() {
 		return storedvalue.Value{}, storage.ErrNotInMemory
 	}
+	if delay := o.node.readDelays[string(key)]; delay > 0 {
+		if options.MemoryOnly {
+			return storedvalue.Value{}, storage.ErrNotInMemory
+		}
+		o.node.process.readDelay += delay
+	}
 	return o.Store.Get(table, key, options)
 }
 

@@ -57,7 +57,7 @@ func (s *simulation) findRouter(channel host.Channel, payload []byte) *node {
 	if (channel != host.ChannelRequest && channel != host.ChannelReply) || !isBatch(payload) {
 		return nil
 	}
-	stream, _, _ := forward.PeekReplies(payload) // Both kinds of batch start with the stream.
+	stream := forward.PeekStream(payload)
 	if stream.Router == 0 {
 		return nil
 	}

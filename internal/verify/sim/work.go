@@ -1,6 +1,10 @@
 package sim
 
-import "github.com/tervola/quorate/internal/host"
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/host"
+)
 
 // job is one call of Host.Run. Its work takes effect at one seeded time and returns at a later one.
 type job struct {
@@ -16,6 +20,8 @@ type workQueues struct {
 	serial [host.QueueCount][]*job
 	// stalled holds the jobs that wait for the end of a disk stall.
 	stalled []*job
+	// readDelay is the time for which the running job has waited for the keys of node.readDelays.
+	readDelay time.Duration
 }
 
 func isSerial(queue host.Queue) bool { return queue != host.QueueRead && queue != host.QueueBulk }
@@ -53,9 +59,14 @@ func (j *job) runWork() {
 	case p.node.stalledQueues[j.queue]:
 		p.stalled = append(p.stalled, j)
 	default:
+		p.readDelay = 0
 		j.work()
 		j.work = nil
-		j.scheduleStep(j.complete)
+		if p.readDelay > 0 {
+			p.simulation.schedule(p.readDelay, j.complete)
+		} else {
+			j.scheduleStep(j.complete)
+		}
 	}
 }
 
