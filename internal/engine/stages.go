@@ -20,12 +20,12 @@ func (l *leader) recordArrival(from api.NodeID, batch *forward.RequestBatch) {
 
 // recordSequencing follows a call of s.sequence that began at start. It returns the start of the next one.
 func (l *leader) recordSequencing(s *stream, start host.Time) host.Time {
-	if !s.timeline.IsSequencingNew(s.reply.Sequenced) {
+	if !s.timeline.IsSequencingNew(s.waiting.passedSequence) {
 		return start
 	}
 	s.lastIndex = l.batcher.lastIndex
 	end := l.engine.host.Now()
-	s.timeline.MarkSequenced(s.reply.Sequenced, l.batcher.lastIndex, start, end)
+	s.timeline.MarkSequenced(s.waiting.passedSequence, l.batcher.lastIndex, start, end)
 	return end
 }
 

@@ -128,6 +128,7 @@ func (s *stream) chargeDeferrals() bool {
 func newStream(set *streamSet, node api.NodeID, id forward.StreamID) *stream {
 	s := &stream{set: set, node: node, reply: forward.ReplyBatch{Stream: id}}
 	s.queue = txn.NewQueue(s)
+	s.queue.ObserveLate = s.timeline.MarkLate
 	return s
 }
 
@@ -155,6 +156,7 @@ func (s *stream) refuseExpired(now host.Time) {
 		for offset, request := range batch.Requests {
 			if !batch.opened.IsSequenced(offset) {
 				commit.Caller{Client: s, Tag: request.Tag, Kind: request.Kind}.Respond().Error = err
+				s.timeline.MarkRefused(request.Tag)
 			}
 		}
 		s.removeBatch(0)

@@ -15,6 +15,8 @@ const (
 	leaderStageCount = int(Rule - LeaderInbox + 1)
 	// maxTimelineLength covers 4 s of a fully loaded stream. An older request can only be waiting for its rule.
 	maxTimelineLength = 8192
+	// maxLateCount bounds the unanswered requests that have a turn of their own. Further ones show that of their batch.
+	maxLateCount = 1 << 16
 	// recentBatchCount is how far from its end a Timeline is searched first.
 	recentBatchCount = 64
 )
@@ -22,42 +24,44 @@ const (
 // LeaderMicros holds the stages from LeaderInbox to Rule, in microseconds. It is zero if they are unknown.
 type LeaderMicros [leaderStageCount]uint32
 
-// Run describes consecutive responses of a reply batch that answer one request batch.
+// Run describes consecutive responses of a reply batch whose requests arrived together, and were sequenced together.
 type Run struct {
 	ResponseCount uint32
 	Micros        LeaderMicros
 }
 
-// batchRecord holds the times at which one request batch began each stage, or 0.
+// batchRecord holds the times at which one request batch began LeaderInbox and Prefetch.
 type batchRecord struct {
 	sequence, firstTag, lastTag uint64
-	// lastIndex is the end of the log once the batch is sequenced.
+	arrivedAt, receivedAt       host.Time
+	// turn has sequenced the requests that did not wait. It is 0 until then.
+	turn uint64
+}
+
+// turnRecord describes one of the stream's turns in the sequencer. They are numbered from 1.
+type turnRecord struct {
+	// lastIndex was the end of the log after the turn.
 	lastIndex uint64
-	startTime [leaderStageCount]host.Time
+	// startTime holds the times at which the turn's requests began the stages from Sequence to Rule, or 0.
+	startTime [Rule - Sequence + 1]host.Time
 }
 
-func (r *batchRecord) setStart(stage Stage, now host.Time) { r.startTime[stage-LeaderInbox] = now }
-
-// computeMicros charges the time from the last stage that has begun until now to that stage.
-func (r *batchRecord) computeMicros(now host.Time) (micros LeaderMicros) {
-	start := r.startTime[0]
-	for i := range micros {
-		end := now
-		if i+1 < leaderStageCount && r.startTime[i+1] != 0 {
-			end = min(max(r.startTime[i+1], start), now)
-		}
-		micros[i] = uint32(min(max(end.Microseconds()-start.Microseconds(), 0), math.MaxUint32))
-		start = end
-	}
-	return micros
-}
-
-// Timeline is the leader's record of one stream's recent request batches. The zero value is ready to use.
+// Timeline is the leader's record of one stream's recent requests. The zero value is ready to use.
+//
+// A request's stages are those of its batch until it is sequenced, and those of its turn from then on. Most requests have
+// the turn that admits their batch, so only one that has waited for its reads or its session needs a record of its own.
 type Timeline struct {
-	// records is in order of tags. The counts are of its last records, which have not ended Sequence, Frame and
-	// Majority. So unsequencedCount <= unframedCount <= unsafeCount.
-	records                                      deque.Deque[batchRecord]
-	unsequencedCount, unframedCount, unsafeCount int
+	// batches is in order of tags. Its last unsequencedCount records have no turn.
+	batches          deque.Deque[batchRecord]
+	unsequencedCount int
+	// turns ends with number lastTurn. The counts are of its last records, which have not ended Frame and Majority.
+	turns                      deque.Deque[turnRecord]
+	lastTurn                   uint64
+	unframedCount, unsafeCount int
+	// lateTurns maps the tag of a request that has waited to its turn, or to 0 if it was refused, until its response leaves.
+	lateTurns map[uint64]uint64
+	// hasLateRequest says that lateTurns names the next turn.
+	hasLateRequest bool
 }
 
 // AddBatch records a batch that reached this process at arrivedAt. Its tags exceed all earlier ones.
@@ -65,85 +69,140 @@ func (t *Timeline) AddBatch(sequence uint64, requests []api.Request, arrivedAt, 
 	if len(requests) == 0 {
 		return
 	}
-	if t.records.Len() == maxTimelineLength {
-		t.records.PopFront()
+	if t.batches.Len() == maxTimelineLength {
+		t.batches.PopFront()
 	}
-	record := batchRecord{sequence: sequence, firstTag: requests[0].Tag, lastTag: requests[len(requests)-1].Tag}
-	record.setStart(LeaderInbox, arrivedAt)
-	record.setStart(Prefetch, now)
-	t.records.PushBack(record)
-	t.unsequencedCount = min(t.unsequencedCount+1, t.records.Len())
-	t.unframedCount = min(t.unframedCount+1, t.records.Len())
-	t.unsafeCount = min(t.unsafeCount+1, t.records.Len())
+	t.batches.PushBack(batchRecord{sequence, requests[0].Tag, requests[len(requests)-1].Tag, arrivedAt, now, 0})
+	t.unsequencedCount = min(t.unsequencedCount+1, t.batches.Len())
 }
 
-// IsSequencingNew reports whether MarkSequenced would change a record.
+// MarkLate records that the running turn has sequenced a request after its batch's admission.
+func (t *Timeline) MarkLate(tag uint64) {
+	t.setLateTurn(tag, t.lastTurn+1)
+	t.hasLateRequest = true
+}
+
+// MarkRefused records that a request has ended in Prefetch.
+func (t *Timeline) MarkRefused(tag uint64) { t.setLateTurn(tag, 0) }
+
+func (t *Timeline) setLateTurn(tag, turn uint64) {
+	if t.lateTurns == nil {
+		t.lateTurns = map[uint64]uint64{}
+	}
+	if len(t.lateTurns) < maxLateCount {
+		t.lateTurns[tag] = turn
+	}
+}
+
+// IsSequencingNew reports whether MarkSequenced would record a turn.
 func (t *Timeline) IsSequencingNew(sequence uint64) bool {
-	return t.unsequencedCount > 0 && t.records.At(t.records.Len()-t.unsequencedCount).sequence <= sequence
+	return t.hasLateRequest || t.hasUnsequencedBatch(sequence)
 }
 
-// MarkSequenced records that the remaining batches up to sequence were sequenced from start to end, up to lastIndex.
+func (t *Timeline) hasUnsequencedBatch(sequence uint64) bool {
+	return t.unsequencedCount > 0 && t.batches.At(t.batches.Len()-t.unsequencedCount).sequence <= sequence
+}
+
+// MarkSequenced records a turn from start to end. It has admitted the remaining batches up to sequence, and has logged
+// entries up to lastIndex.
 func (t *Timeline) MarkSequenced(sequence, lastIndex uint64, start, end host.Time) {
-	for ; t.IsSequencingNew(sequence); t.unsequencedCount-- {
-		offset := t.records.Len() - t.unsequencedCount
-		record := t.records.At(offset)
-		record.lastIndex = lastIndex
-		record.setStart(Sequence, start)
-		record.setStart(Frame, end)
-		t.records.Set(offset, record)
+	if t.turns.Len() == maxTimelineLength {
+		t.turns.PopFront()
+	}
+	t.turns.PushBack(turnRecord{lastIndex, [...]host.Time{start, end, 0, 0}})
+	t.lastTurn++
+	t.hasLateRequest = false
+	t.unframedCount = min(t.unframedCount+1, t.turns.Len())
+	t.unsafeCount = min(t.unsafeCount+1, t.turns.Len())
+	for ; t.hasUnsequencedBatch(sequence); t.unsequencedCount-- {
+		offset := t.batches.Len() - t.unsequencedCount
+		batch := t.batches.At(offset)
+		batch.turn = t.lastTurn
+		t.batches.Set(offset, batch)
 	}
 }
 
 // MarkProgress records the end of the leader's log and the safe index.
 func (t *Timeline) MarkProgress(framedIndex, safeIndex uint64, now host.Time) {
-	t.unframedCount = t.markReached(Majority, t.unframedCount, t.unsequencedCount, framedIndex, now)
+	t.unframedCount = t.markReached(Majority, t.unframedCount, 0, framedIndex, now)
 	t.unsafeCount = t.markReached(Rule, t.unsafeCount, t.unframedCount, safeIndex, now)
 }
 
-// markReached begins stage for those of the last count records that end at or below index, except the last minCount.
+// markReached begins stage for those of the last count turns that end at or below index, except the last minCount.
 // It returns how many remain.
 func (t *Timeline) markReached(stage Stage, count, minCount int, index uint64, now host.Time) int {
 	for ; count > minCount; count-- {
-		offset := t.records.Len() - count
-		record := t.records.At(offset)
-		if record.lastIndex > index {
+		offset := t.turns.Len() - count
+		turn := t.turns.At(offset)
+		if turn.lastIndex > index {
 			break
 		}
-		record.setStart(stage, now)
-		t.records.Set(offset, record)
+		turn.startTime[stage-Sequence] = now
+		t.turns.Set(offset, turn)
 	}
 	return count
 }
 
-// findRecord returns a zero record if none has tag.
-func (t *Timeline) findRecord(tag uint64) batchRecord {
-	length := t.records.Len()
+// findBatch returns a zero record if none has tag.
+func (t *Timeline) findBatch(tag uint64) batchRecord {
+	length := t.batches.Len()
 	first := max(length-recentBatchCount, 0)
-	if first > 0 && t.records.At(first).firstTag > tag {
+	if first > 0 && t.batches.At(first).firstTag > tag {
 		first = 0
 	}
-	offset := first + sort.Search(length-first, func(i int) bool { return t.records.At(first+i).lastTag >= tag })
-	if offset == length || t.records.At(offset).firstTag > tag {
+	offset := first + sort.Search(length-first, func(i int) bool { return t.batches.At(first+i).lastTag >= tag })
+	if offset == length || t.batches.At(offset).firstTag > tag {
 		return batchRecord{}
 	}
-	return t.records.At(offset)
+	return t.batches.At(offset)
+}
+
+// computeMicros charges the time from the last stage that has begun until now to that stage. The result is zero if
+// the batch or the turn has been forgotten.
+func (t *Timeline) computeMicros(batch *batchRecord, turn uint64, now host.Time) (micros LeaderMicros) {
+	startTime := [leaderStageCount]host.Time{batch.arrivedAt, batch.receivedAt}
+	offset := t.turns.Len() - 1 - int(t.lastTurn-turn)
+	switch {
+	case batch.lastTag == 0 || (turn != 0 && offset < 0):
+		return micros
+	case turn != 0 && turn <= t.lastTurn:
+		record := t.turns.At(offset)
+		copy(startTime[Sequence-LeaderInbox:], record.startTime[:])
+	}
+	start := startTime[0]
+	for i := range micros {
+		end := now
+		if i+1 < leaderStageCount && startTime[i+1] != 0 {
+			end = min(max(startTime[i+1], start), now)
+		}
+		micros[i] = uint32(min(max(end.Microseconds()-start.Microseconds(), 0), math.MaxUint32))
+		start = end
+	}
+	return micros
 }
 
 // AppendRuns appends the runs that cover responses, which leave the leader now.
 func (t *Timeline) AppendRuns(runs []Run, responses []api.Response, now host.Time) []Run {
-	var record batchRecord
+	var batch batchRecord
+	var previousTurn uint64
 	for i := range responses {
 		tag := responses[i].Tag
-		if i > 0 && record.firstTag <= tag && tag <= record.lastTag {
+		isSameBatch := i > 0 && batch.firstTag <= tag && tag <= batch.lastTag
+		if !isSameBatch {
+			batch = t.findBatch(tag)
+		}
+		turn, isLate := t.lateTurns[tag]
+		if isLate {
+			delete(t.lateTurns, tag)
+		} else {
+			turn = batch.turn
+		}
+		if isSameBatch && turn == previousTurn {
 			runs[len(runs)-1].ResponseCount++
 			continue
 		}
-		record = t.findRecord(tag)
-		run := Run{ResponseCount: 1}
-		if record.lastTag != 0 {
-			run.Micros = record.computeMicros(now)
-		}
-		runs = append(runs, run)
+		previousTurn = turn
+		runs = append(runs, Run{ResponseCount: 1, Micros: t.computeMicros(&batch, turn, now)})
 	}
 	return runs
 }

@@ -17,8 +17,8 @@ const (
 	Send                      // The batch is encoded and given to the transport.
 	Network                   // Both directions, with the transports' queues.
 	LeaderInbox               // The leader has decoded the batch, and its loop has taken it.
-	Prefetch                  // Its keys are read or hinted, and the stream's earlier batches are sequenced.
-	Sequence                  // The batch is sequenced.
+	Prefetch                  // Its keys are read or hinted, and its connection's earlier requests are sequenced.
+	Sequence                  // The stream's turn in the sequencer ends.
 	Frame                     // Its frame is in the leader's log, ready to be sent and written.
 	Majority                  // The safe index has passed it.
 	Rule                      // The step in force is met, its dependencies have committed, and the reply leaves.

@@ -60,6 +60,23 @@ func TestEachStageGetsItsOwnDuration(t *testing.T) {
 	}
 }
 
+func TestLateRequestHasItsOwnStages(t *testing.T) {
+	var timeline Timeline
+	timeline.AddBatch(1, listRequests(1, 4), leaderStart, leaderStart+ms)
+	timeline.MarkSequenced(1, 102, leaderStart+3*ms, leaderStart+6*ms)
+	timeline.MarkProgress(102, 102, leaderStart+10*ms)
+	require.False(t, timeline.IsSequencingNew(1))
+	timeline.MarkLate(2)
+	require.True(t, timeline.IsSequencingNew(1))
+	timeline.MarkSequenced(1, 103, leaderStart+50*ms, leaderStart+51*ms)
+	timeline.MarkProgress(103, 102, leaderStart+53*ms)
+	timeline.MarkRefused(4)
+	prompt, late := LeaderMicros{1000, 2000, 3000, 4000, 0, 50_000}, LeaderMicros{1000, 49_000, 1000, 2000, 7000, 0}
+	expected := []LeaderMicros{prompt, late, prompt, {1000, 59_000}}
+	require.Equal(t, expected, answerTags(t, &timeline, leaderStart+60*ms, 1, 2, 3, 4))
+	require.Empty(t, timeline.lateTurns)
+}
+
 func TestResponsesInAnyOrderGetTheStagesOfTheirBatch(t *testing.T) {
 	var timeline Timeline
 	const batchCount = maxTimelineLength + 10

@@ -15,6 +15,8 @@ import (
 // Queue orders the requests of one gateway stream.
 type Queue struct {
 	Deferrals Deferrals
+	// ObserveLate, unless nil, gets the Tag of each request that is sequenced after a wait.
+	ObserveLate func(tag uint64)
 
 	client commit.Client
 	// lastWaiting holds the end of each session's list.
@@ -84,6 +86,9 @@ func (s *Sequencer) SequenceReady(now host.Time, q *Queue, operationBudget *int)
 			*operationBudget -= s.takeCost(r)
 			if r.state == stateUnconfirmed {
 				continue
+			}
+			if r.state == stateSequenced && q.ObserveLate != nil {
+				q.ObserveLate(r.Tag)
 			}
 			if r.batch.releaseIfSequenced() {
 				q.releasedCount++

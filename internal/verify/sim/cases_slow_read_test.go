@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/stages"
 	"github.com/tervola/quorate/internal/gateway"
 )
 
@@ -140,4 +141,22 @@ func TestLargeWritesBehindSlowReadDelayNoSmallCall(t *testing.T) {
 		}
 	})
 	s.requireIsolation()
+}
+
+// The writes of one batch have different stages.
+func TestOnlyTheSlowRequestHasWaitedInPrefetch(t *testing.T) {
+	s := newSlowReadScenario(t, newScenarioConfig(threeNodes))
+	s.findLeader().readDelays[slowKey] = 100 * time.Millisecond
+	s.config.inMemoryProbability = 1
+	s.submitSlow(newWrite("majority", newIncrement("bookings", slowKey)))
+	s.submitNeighbor(new(gateway.Session), newWrite("majority", newPut("bookings", "k", "1")))
+	slow, neighbor := s.slowCalls[0], s.neighborCalls[0]
+	s.requireSuccess(slow)
+	s.requireSuccess(neighbor)
+	require.Same(t, slow.Trace.Batch, neighbor.Trace.Batch)
+	const prefetch, majority = stages.Prefetch - stages.LeaderInbox, stages.Majority - stages.LeaderInbox
+	require.GreaterOrEqual(t, slow.Trace.Leader[prefetch], uint32(100_000))
+	require.Less(t, neighbor.Trace.Leader[prefetch], uint32(100))
+	require.Positive(t, slow.Trace.Leader[majority])
+	require.Positive(t, neighbor.Trace.Leader[majority])
 }
