@@ -56,9 +56,17 @@ func (o *oracle) observeDelayedReceipt(c *call, batch *forward.ReplyBatch, respo
 	}
 }
 
-// listRetainers returns the processes that were given the write that c has acknowledged.
+// listRetainers returns the processes that were given the write that c has acknowledged. Another gateway can have
+// mirrored the receipt of an AWAIT for that position, which lacks the write's operations.
 func (o *oracle) listRetainers(c *call) []*process {
-	return append([]*process{c.process}, o.mirrors[c.Response.GetAcknowledged()]...)
+	position := c.Response.GetAcknowledged()
+	isMirrored := func(delayed *call) bool {
+		return delayed.Request.Kind == api.KindWrite && delayed.Response.GetAcknowledged() == position
+	}
+	if c.Request.Kind == api.KindWrite && !slices.ContainsFunc(o.delayedCalls, isMirrored) {
+		return []*process{c.process}
+	}
+	return append([]*process{c.process}, o.mirrors[position]...)
 }
 
 // hasRunningMirrors reports whether the write at position has been mirrored, and none of its mirrors has ended.
