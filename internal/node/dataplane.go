@@ -74,7 +74,11 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 		return nil, err
 	}
 	// A log is trimmed only to what its store has flushed.
-	if d.store, err = n.openStore(logState.Base.Index); err != nil {
+	allowsValueLog := func() bool {
+		view := d.instance.view.Load()
+		return view != nil && view.State.GetClusterVersion() >= api.ClusterVersion5
+	}
+	if d.store, err = n.openStore(logState.Base.Index, allowsValueLog); err != nil {
 		return nil, err
 	}
 	close(storeOpened)

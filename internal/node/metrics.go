@@ -183,6 +183,8 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 		w.writeGauge("quorate_store_row_filter_bytes", "Memory of the filter of row keys; 0 until it is built.",
 			float64(store.RowFilterBytes))
 		w.writeGauge("quorate_store_row_filter_keys", "Keys in the filter of row keys.", float64(store.RowFilterKeyCount))
+		w.writeGauge("quorate_store_record_index_bytes", "Memory of the value log's index.", float64(store.RecordIndexBytes))
+		w.writeGauge("quorate_store_indexed_rows", "Rows in the value log's index.", float64(store.IndexedRowCount))
 		w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.",
 			float64(store.WrittenBytes))
 		w.writeCounter("quorate_store_write_stalls_total", "Write stalls of the store.", float64(store.WriteStallCount))

@@ -131,15 +131,19 @@ func (n *node) examineData(cause error, findings *repair.Findings) (*wal.Inspect
 }
 
 func (n *node) readAppliedPosition() (api.Position, error) {
-	data, err := n.openStore(0)
+	data, err := n.openStore(0, func() bool { return false })
 	if err != nil {
 		return api.Position{}, err
 	}
 	return data.GetApplied(), data.Close()
 }
 
-func (n *node) openStore(minAppliedIndex uint64) (*kvstore.Store, error) {
+// openStore takes a function that reports whether the cluster's version allows the value log.
+func (n *node) openStore(minAppliedIndex uint64, allowsValueLog func() bool) (*kvstore.Store, error) {
 	options := n.options.Store
+	if separatesRows := options.SeparatesRows; separatesRows != nil {
+		options.SeparatesRows = func() bool { return allowsValueLog() && separatesRows() }
+	}
 	options.Budget = &n.ioBudget
 	options.Logger = n.logger
 	options.MinAppliedIndex = minAppliedIndex

@@ -51,7 +51,7 @@ func (w *writeBuffer) newSnapshot() snapshotReader {
 	defer w.viewMutex.Unlock()
 	state := w.acquireView().getState()
 	created := &bufferSnapshot{
-		drainedState: state.states[0], contents: newSnapshotContents(state, w.pebbleDatabase.newSnapshot()),
+		drainedState: state.states[0], contents: newSnapshotContents(state, w.separated.newSnapshot(w.pebbleDatabase)),
 	}
 	active := state.view[0]
 	active.snapshots = append(slices.DeleteFunc(active.snapshots, (*bufferSnapshot).isClosed), created)

@@ -154,7 +154,7 @@ func TestConcurrentReadsAreAtomicAndFresh(t *testing.T) {
 	})
 }
 
-func TestRowsSurviveBlobRewriteCrashAndCheckpoint(t *testing.T) {
+func TestRowsSurviveValueRewriteCrashAndCheckpoint(t *testing.T) {
 	const keyCount = 3000
 	source, random := newPebbleFixture(t), rand.New(rand.NewPCG(1, 0))
 	require.NoError(t, source.Close())
@@ -165,8 +165,12 @@ func TestRowsSurviveBlobRewriteCrashAndCheckpoint(t *testing.T) {
 	require.NoError(t, err)
 
 	expected, base := replayModel(nil), source.database.(*writeBuffer).db
-	for deadline := time.Now().Add(2 * testTimeout); base.Metrics().Compact.BlobFileRewriteCount < 5; {
-		require.True(t, time.Now().Before(deadline), "no blob file was rewritten")
+	hasRewritten := func() bool {
+		log := source.database.(*writeBuffer).separated.log
+		return base.Metrics().Compact.BlobFileRewriteCount >= 5 || int64(log.GetEnd()) > 3*log.GetTotals().RecordCount+keyCount
+	}
+	for deadline := time.Now().Add(2 * testTimeout); !hasRewritten(); {
+		require.True(t, time.Now().Before(deadline), "no file of values was rewritten")
 		logged := loggedEntry{Entry: newWriteEntry(), position: api.Position{Epoch: 1, Index: source.GetApplied().Index + 1}}
 		for _, number := range random.Perm(keyCount)[:200] {
 			logged.Writes = append(logged.Writes,

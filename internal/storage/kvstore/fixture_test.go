@@ -1,6 +1,7 @@
 package kvstore
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/valuelog"
 )
 
 const testDirectory = "/store"
@@ -27,7 +29,36 @@ type fixture struct {
 
 // newTestOptions returns sizes that make a short test flush, compact and evict.
 func newTestOptions(fs vfs.FS) Options {
-	return Options{FS: fs, WriteBufferBytes: 128 << 10, BlockCacheBytes: 1 << 20, RowCacheBytes: 1 << 20}
+	return Options{
+		FS: fs, WriteBufferBytes: 128 << 10, BlockCacheBytes: 1 << 20, RowCacheBytes: 1 << 20, SeparatesRows: getTestSeparation(),
+	}
+}
+
+var separatesRows = flag.Bool("separates-rows", false, "use only the value log; otherwise tests run without and with it")
+
+// getTestSeparation returns Options.SeparatesRows for the layout under test.
+func getTestSeparation() func() bool {
+	if !*separatesRows {
+		return nil
+	}
+	return func() bool { return true }
+}
+
+// getValueExtension returns the extension of the files that hold large rows in the layout under test.
+func getValueExtension() string {
+	if *separatesRows {
+		return valuelog.Extension
+	}
+	return blobExtension
+}
+
+// TestMain runs the tests on both layouts.
+func TestMain(m *testing.M) {
+	if m.Run() == 0 && !*separatesRows && flag.Lookup("test.bench").Value.String() == "" {
+		*separatesRows = true
+		fmt.Println("with the value log:")
+		m.Run()
+	}
 }
 
 func runOnBackends(t *testing.T, test func(t *testing.T, newFixture func() *fixture)) {

@@ -106,7 +106,7 @@ func TestCheckpointOfDamagedFileIsNotServed(t *testing.T) {
 	require.NoError(t, applyRows(source.Store, 50, testValueBytes)) // One flush, so nothing is compacted.
 	manifest, _ := readCheckpoint(t, source.Store, 1)
 	for i, file := range manifest.Files {
-		if !strings.HasSuffix(file.Name, ".sst") && !strings.HasSuffix(file.Name, ".blob") {
+		if !isDataFile(file.Name) {
 			continue
 		}
 		created, err := source.CreateCheckpoint(uint64(i))

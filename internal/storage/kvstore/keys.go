@@ -12,7 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// Key layout, format version 2. Integers in keys are big-endian; integers in values are varints.
+// Key layout, format versions 2 and 3. Integers in keys are big-endian; integers in values are varints.
 //
 //	key                                      value
 //	'a' index:u64                            (empty) the entry was aborted or suspended
@@ -22,10 +22,11 @@ import (
 //	'p'                                      format version, applied position, frame time, retention clock,
 //	                                         retention state (not in version 1, which is upgraded in place)
 //	'q' last_index:u64                       retention clock, then a block of request records
-//	'r' table:u32 key                        version, expiry time, data
+//	'r' table:u32 key                        version, expiry time, data; or, in version 3, a rowPointer to that
 //	't' table:u32 key                        as a row without data: a tombstone; see logentry.Catalog
 //	'w' index:u64                            a frame with the undecided write at that index (intent)
 //	'x' table:u32 expires_at:u64 key         (empty) stale unless the row has that expiry time
+//	0xff 'v'                                 the end of the value log
 //
 // The spill database is separate and temporary:
 //
@@ -35,6 +36,8 @@ import (
 const (
 	firstFormatVersion = 1
 	formatVersion      = 2
+	// pointerFormatVersion is written once rows may be in the value log.
+	pointerFormatVersion = 3
 
 	prefixAborted        = 'a'
 	prefixCatalog        = 'c'
@@ -140,12 +143,17 @@ type progress struct {
 	frameMillis int64
 	// clockMillis is the retention clock: the time that has passed according to the frames, without
 	// wall-clock jumps and differences between leaders' clocks.
-	clockMillis int64
-	retention   retentionState
+	clockMillis     int64
+	retention       retentionState
+	mayHavePointers bool
 }
 
 func (p *progress) encode() []byte {
-	buffer := wire.AppendPosition([]byte{formatVersion}, p.applied)
+	buffer := []byte{formatVersion}
+	if p.mayHavePointers {
+		buffer[0] = pointerFormatVersion
+	}
+	buffer = wire.AppendPosition(buffer, p.applied)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, p.frameMillis), p.clockMillis)
 	return p.retention.appendTo(buffer)
 }
@@ -153,10 +161,11 @@ func (p *progress) encode() []byte {
 func (p *progress) decode(data []byte) error {
 	reader := wire.NewReader(data)
 	version := reader.Byte()
-	if version < firstFormatVersion || version > formatVersion {
-		return fmt.Errorf("store has format version %d, expected %d", version, formatVersion)
+	if version < firstFormatVersion || version > pointerFormatVersion {
+		return fmt.Errorf("store has format version %d, expected at most %d", version, pointerFormatVersion)
 	}
 	*p = progress{applied: reader.Position(), frameMillis: reader.Int(), clockMillis: reader.Int()}
+	p.mayHavePointers = version == pointerFormatVersion
 	if version == firstFormatVersion {
 		p.retention = newLegacyRetentionState(p.applied.Index)
 	} else {

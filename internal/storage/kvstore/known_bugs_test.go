@@ -38,7 +38,8 @@ func TestKnownBugF54GarbageStaysWithoutRoomForOneCompaction(t *testing.T) {
 	isFull.Store(true)
 	buffer.scheduler.runningCount.Add(-math.MaxInt32)
 	require.ErrorIs(t, buffer.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), syscall.ENOSPC)
-	require.GreaterOrEqual(t, buffer.db.Metrics().BlobFiles.ValueSize, uint64(rowCount*testValueBytes))
+	valueBytes := buffer.db.Metrics().BlobFiles.ValueSize + uint64(buffer.separated.log.GetTotals().ByteCount)
+	require.GreaterOrEqual(t, valueBytes, uint64(rowCount*testValueBytes))
 	isFull.Store(false)
 	require.NoError(t, s.Close())
 }

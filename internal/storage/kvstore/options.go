@@ -30,6 +30,10 @@ type Options struct {
 	RequestIDRetention time.Duration
 	// RequestIDMemoryBytes keeps each ID beyond the retention, until the later ones take that much of the index.
 	RequestIDMemoryBytes int64
+	// SeparatesRows, if set, reports whether a drain moves its rows to the value log. That makes a cold read one disk read,
+	// for about 10 bytes of memory for each row, up to 5/16 of MemoryBytes. It needs format version 3, which release 0.4.0
+	// refuses. A store reads both kinds of row whatever this returns. See journal/value-log.md.
+	SeparatesRows func() bool
 	// MinAppliedIndex is an index that the store is known to have flushed. If it holds less, Open returns
 	// storage.ErrCorrupt and deletes no table.
 	MinAppliedIndex uint64
@@ -42,6 +46,8 @@ type Options struct {
 	// Logger receives write stalls and background errors. The default discards them.
 	Logger *slog.Logger
 }
+
+func (o *Options) separatesRows() bool { return o.SeparatesRows != nil && o.SeparatesRows() }
 
 func (o *Options) setDefaults() {
 	const fullSizeMemoryBytes = 8 << 30
@@ -72,4 +78,6 @@ type Metrics struct {
 	RowFilterBytes uint64
 	// RowFilterKeyCount estimates the keys in that filter, including those deleted since it was built.
 	RowFilterKeyCount uint64
+	// RecordIndexBytes is the memory of the index of the value log, and IndexedRowCount the number of its rows.
+	RecordIndexBytes, IndexedRowCount uint64
 }

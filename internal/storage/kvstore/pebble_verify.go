@@ -11,17 +11,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/storage/valuelog"
 )
 
 const tableExtension, blobExtension = ".sst", ".blob"
 
-// verifyFile checks every block checksum of a Pebble table or blob file, and ignores other files.
+// verifyFile checks every block checksum of a Pebble table, a blob file or a file of the value log, and ignores other files.
 func verifyFile(fs vfs.FS, filePath string) error {
 	switch path.Ext(filePath) {
 	case tableExtension:
 		return verifyFileWith(fs, filePath, verifyTable)
 	case blobExtension:
 		return verifyFileWith(fs, filePath, verifyBlobFile)
+	case valuelog.Extension:
+		return classifyError(valuelog.VerifyFile(fs, filePath))
 	}
 	return nil
 }

@@ -14,28 +14,31 @@ import (
 func (s *Store) Get(
 	table api.TableID, key []byte, options storedvalue.ReadOptions,
 ) (value storedvalue.Value, err error) {
-	rowKey := encodeTableKey(prefixRow, table, key)
 	err = s.useDatabase(func() (err error) {
-		if options.Spilled && s.spill != nil {
-			if options.MemoryOnly {
-				return storage.ErrNotInMemory
-			}
-			var spilled storedvalue.Value // It escapes to the heap, which value must not.
-			isSpilled, err := s.visitSpilled(rowKey, func(row []byte) (err error) {
-				if len(row) > 0 {
-					spilled, err = copyRow(row, options)
-				}
-				return err
-			})
-			if isSpilled || err != nil {
-				value = spilled
-				return err
-			}
-		}
-		value, err = readRow(s.database, rowKey, options)
+		value, err = s.readRowWithSpill(encodeTableKey(prefixRow, table, key), options)
 		return err
 	})
 	return value, err
+}
+
+// readRowWithSpill requires s.mutex.
+func (s *Store) readRowWithSpill(rowKey []byte, options storedvalue.ReadOptions) (storedvalue.Value, error) {
+	if options.Spilled && s.spill != nil {
+		if options.MemoryOnly {
+			return storedvalue.Value{}, storage.ErrNotInMemory
+		}
+		var spilled storedvalue.Value
+		isSpilled, err := s.visitSpilled(rowKey, func(row []byte) (err error) {
+			if len(row) > 0 {
+				spilled, err = copyRow(row, options)
+			}
+			return err
+		})
+		if isSpilled || err != nil {
+			return spilled, err
+		}
+	}
+	return readRow(s.database, rowKey, options)
 }
 
 // rangePage collects the result of ReadRange.

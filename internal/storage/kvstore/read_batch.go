@@ -1,14 +1,84 @@
 package kvstore
 
-import "github.com/tervola/quorate/internal/storage"
+import (
+	"errors"
+
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/valuelog"
+)
 
 // GetRows implements storage.Store.
-func (s *Store) GetRows(reads []storage.RowRead) (err error) {
+func (s *Store) GetRows(reads []storage.RowRead) error {
+	return s.useDatabase(func() (err error) {
+		if buffer, isOnDisk := s.database.(*writeBuffer); isOnDisk && s.spill == nil {
+			return buffer.readRows(reads)
+		}
+		for i := 0; i < len(reads) && err == nil; i++ {
+			read := &reads[i]
+			read.Value, err = s.readRowWithSpill(encodeTableKey(prefixRow, read.Table, read.Key), read.Options)
+		}
+		return err
+	})
+}
+
+// coldRead is a read that memory cannot answer.
+type coldRead struct {
+	key     []byte
+	hash    uint64
+	options storedvalue.ReadOptions
+	value   *storedvalue.Value
+}
+
+// readRow consults the write buffer, the filter and the caches, and then the disk.
+func (w *writeBuffer) readRow(key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error) {
+	hash, epoch := hashKey(key), w.cache.epoch.Load()
+	value, err := w.readRowInMemory(hash, key, options)
+	if options.MemoryOnly || !errors.Is(err, storage.ErrNotInMemory) {
+		return value, err
+	}
+	var loaded storedvalue.Value // It escapes to the heap, which value must not.
+	err = w.loadRows(epoch, []coldRead{{key, hash, options, &loaded}})
+	return loaded, err
+}
+
+func (w *writeBuffer) readRows(reads []storage.RowRead) (err error) {
+	var cold []coldRead
+	epoch := w.cache.epoch.Load()
 	for i := range reads {
 		read := &reads[i]
-		if read.Value, err = s.Get(read.Table, read.Key, read.Options); err != nil {
+		key := encodeTableKey(prefixRow, read.Table, read.Key)
+		hash := hashKey(key)
+		read.Value, err = w.readRowInMemory(hash, key, read.Options)
+		if !read.Options.MemoryOnly && errors.Is(err, storage.ErrNotInMemory) {
+			cold = append(cold, coldRead{key, hash, read.Options, &read.Value})
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return w.loadRows(epoch, cold)
+}
+
+// loadRows reads together the rows that the record index knows, and asks Pebble for the others. It caches all.
+// The caller loaded the cache's epoch before it searched the write buffer.
+func (w *writeBuffer) loadRows(epoch uint64, reads []coldRead) error {
+	if len(reads) == 0 {
+		return nil
+	}
+	finishRead := func(read *coldRead, row []byte) (err error) {
+		w.cache.addRow(epoch, read.hash, read.key, row)
+		*read.value, err = copyRow(row, read.options)
+		return err
+	}
+	lookups := make([]valuelog.Lookup, len(reads))
+	for i, read := range reads {
+		lookups[i] = valuelog.Lookup{ID: w.filter.records.findRecord(read.hash, read.key, w.separated.log), Key: read.key}
+	}
+	err := w.separated.readRecords(lookups, func(offset int, row []byte) error { return finishRead(&reads[offset], row) })
+	for i := 0; i < len(reads) && err == nil; i++ {
+		if read := &reads[i]; !read.value.Found {
+			err = w.base.get(read.key, func(row []byte) error { return finishRead(read, row) })
+		}
+	}
+	return err
 }

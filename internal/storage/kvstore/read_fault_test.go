@@ -23,7 +23,7 @@ func isRead(operation errorfs.Op) bool {
 }
 
 func TestDamagedValueNeverReadsAsAbsent(t *testing.T) {
-	f, filePath := newClosedFixture(t, blobExtension)
+	f, filePath := newClosedFixture(t, getValueExtension())
 	damageFirstBlock(t, f.fs, filePath)
 	s, err := Open(testDirectory, newTestOptions(f.fs))
 	require.NoError(t, err)
@@ -37,7 +37,7 @@ func TestDamagedValueNeverReadsAsAbsent(t *testing.T) {
 // Each read of the disk fails in turn, with an error that is not repeated.
 func TestFailedReadGivesAnErrorOrTheRow(t *testing.T) {
 	t.Parallel()
-	f, _ := newClosedFixture(t, blobExtension)
+	f, _ := newClosedFixture(t, getValueExtension())
 	for failingIndex, hasFailed := int64(1), true; hasFailed; failingIndex++ {
 		var remainingCount atomic.Int64
 		s := openWithInjector(t, emptyBallastFS{f.fs.CrashClone(vfs.CrashCloneCfg{})}, func(operation errorfs.Op) error {
@@ -62,7 +62,7 @@ func TestFailedReadGivesAnErrorOrTheRow(t *testing.T) {
 }
 
 func TestReadErrorIsDamageOnlyIfItRepeats(t *testing.T) {
-	for _, marker := range []string{tableExtension, blobExtension, "MANIFEST-"} {
+	for _, marker := range []string{tableExtension, getValueExtension(), "MANIFEST-"} {
 		t.Run(marker, func(t *testing.T) {
 			t.Parallel()
 			f, filePath := newClosedFixture(t, marker)
@@ -93,7 +93,7 @@ func TestReadErrorIsDamageOnlyIfItRepeats(t *testing.T) {
 // Each write, link and sync of a scrub's checkpoint fails in turn.
 func TestFailedWriteOfAScrubIsNoDamage(t *testing.T) {
 	t.Parallel()
-	f, _ := newClosedFixture(t, blobExtension)
+	f, _ := newClosedFixture(t, getValueExtension())
 	var remainingCount atomic.Int64
 	s := openWithInjector(t, emptyBallastFS{f.fs}, func(operation errorfs.Op) error {
 		isWrite := operation.Kind.ReadOrWrite() == errorfs.OpIsWrite
@@ -124,7 +124,7 @@ func TestTruncatedFileIsDamage(t *testing.T) {
 	names, err := vfs.Default.List(s.root.getPath(dataName))
 	require.NoError(t, err)
 	for _, name := range names {
-		if path.Ext(name) == blobExtension {
+		if path.Ext(name) == getValueExtension() {
 			require.NoError(t, syscall.Truncate(s.root.getPath(dataName, name), 0))
 		}
 	}
@@ -168,7 +168,7 @@ func TestDamagedStoreClosesAfterItsFlush(t *testing.T) {
 // Each sync of the database's directory fails in turn. Two of them follow the move of a marker.
 func TestFailedDirectorySyncFailsTheOpen(t *testing.T) {
 	t.Parallel()
-	f, _ := newClosedFixture(t, blobExtension)
+	f, _ := newClosedFixture(t, getValueExtension())
 	for failingIndex := int64(1); ; failingIndex++ {
 		var syncCount atomic.Int64
 		image := emptyBallastFS{f.fs.CrashClone(vfs.CrashCloneCfg{})}

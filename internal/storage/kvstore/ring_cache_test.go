@@ -41,13 +41,13 @@ func TestRingCacheReturnsTheLastValueOrNothing(t *testing.T) {
 
 // delayedReader calls afterRead between a read and the visit of its result.
 type delayedReader struct {
-	pointReader
+	reader
 	afterRead func()
 }
 
 func (r delayedReader) get(key []byte, visit func(value []byte) error) error {
 	var loaded []byte
-	err := r.pointReader.get(key, func(value []byte) error {
+	err := r.reader.get(key, func(value []byte) error {
 		loaded = append(loaded, value...)
 		return nil
 	})
@@ -68,8 +68,9 @@ func TestSlowReadDoesNotCacheAnOverwrittenRow(t *testing.T) {
 		writeRow()
 		require.NoError(t, f.Close())
 		f.openStore()
-		cache := f.database.(*writeBuffer).cache
-		cache.base = delayedReader{cache.base, writeRow}
+		buffer := f.database.(*writeBuffer)
+		buffer.base = delayedReader{buffer.base, writeRow}
+		buffer.filter.records.deleteSpan(newPrefixSpan(prefixRow)) // The reads then use base in both layouts.
 		for _, expectedIndex := range []uint64{1, 2} {
 			value, err := f.Get(1, []byte("k"), storedvalue.ReadOptions{VersionOnly: true})
 			require.NoError(t, err)

@@ -17,7 +17,6 @@ var cacheBufferPool = sync.Pool{New: func() any { return new([maxCachedBytes]byt
 // while that still hides them. A read that found no record in the write buffer caches what Pebble returns, but only if
 // no drain has begun since before it looked: then any record of its key belongs to a later drain.
 type rowCache struct {
-	base      pointReader
 	rows      *ringCache
 	summaries summaryCache
 	// readTables has bit (table ID mod 64) set if the table was read since the last drain. Written rows
@@ -27,9 +26,9 @@ type rowCache struct {
 	epoch atomic.Uint64
 }
 
-func newRowCache(base pointReader, maxBytes int64) *rowCache {
+func newRowCache(maxBytes int64) *rowCache {
 	summaries := newRingCache(min(maxBytes, summaryCacheBytes))
-	return &rowCache{base: base, rows: newRingCache(maxBytes), summaries: summaryCache{rows: summaries}}
+	return &rowCache{rows: newRingCache(maxBytes), summaries: summaryCache{rows: summaries}}
 }
 
 // getTableBit returns 0 for a key that is not a row.
@@ -51,18 +50,15 @@ func (c *rowCache) getCached(hash uint64, key []byte, visit func(value []byte) e
 	return isCached, err
 }
 
-// loadRow reads a row from Pebble, and caches it. The caller loaded readEpoch before it searched the write buffer.
-func (c *rowCache) loadRow(readEpoch, hash uint64, key []byte, visit func(value []byte) error) error {
+// addRow caches a row that was read from the disk. The caller loaded readEpoch before it searched the write buffer.
+func (c *rowCache) addRow(readEpoch, hash uint64, key, value []byte) {
 	isCurrent := func() bool { return readEpoch == c.epoch.Load() }
-	return c.base.get(key, func(value []byte) error {
-		if len(value) > maxCachedBytes {
-			c.summaries.setRow(hash, key, value, isCurrent)
-		} else {
-			setBits(&c.cachedTables, getTableBit(key))
-			c.rows.setValue(hash, key, value, isCurrent)
-		}
-		return visit(value)
-	})
+	if len(value) > maxCachedBytes {
+		c.summaries.setRow(hash, key, value, isCurrent)
+	} else {
+		setBits(&c.cachedTables, getTableBit(key))
+		c.rows.setValue(hash, key, value, isCurrent)
+	}
 }
 
 // cacheUpdate applies the records of one drain to the cache.

@@ -1,23 +1,24 @@
 package kvstore
 
 import (
+	"context"
 	"errors"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tervola/quorate/internal/base/batchthread"
 	"github.com/tervola/quorate/internal/storage/diskio"
+	"github.com/tervola/quorate/internal/storage/valuelog"
 )
 
 // Pebble proves a key absent by consulting every level, and reads a block of the last one. rowFilter proves most such
 // keys absent with one word of memory. It is not stored: a background scan of Pebble's keys builds it, and every drain
 // adds its keys. It is built again when it has twice its first keys and is full, which also forgets the deleted ones.
-// Beyond maxBytes, only its false positives grow. See journal/store-row-filter.md.
+// Beyond maxBytes, only its false positives grow. The same scan fills the record index. See journal/store-row-filter.md.
 
 const (
 	// Pebble's tables take 30 to 90 bytes per row, beside the blob files. So a new filter has at least 120 bits per key
@@ -26,8 +27,6 @@ const (
 	tableBytesPerLargeFilterByte = 12
 	// The smallest filter has one part in filterSizeRange of smallBytes.
 	filterSizeRange = 64
-	// filterScanKeyCount keys are read with one iterator, which keeps obsolete files from being deleted.
-	filterScanKeyCount = 16 << 10
 	// The first scan has one goroutine for each processorsPerScanner processors.
 	processorsPerScanner = 4
 )
@@ -35,6 +34,8 @@ const (
 // rowFilter has no false negatives for the rows that are in Pebble and that no record of the write buffer hides.
 type rowFilter struct {
 	base                 *pebbleDatabase
+	log                  *valuelog.Log
+	records              recordIndex
 	smallBytes, maxBytes int
 	// scannerCount key ranges are read in parallel while there is no filter.
 	scannerCount int
@@ -42,8 +43,9 @@ type rowFilter struct {
 	complete atomic.Pointer[keyFilter]
 
 	// commitMutex is held from the addition of a batch's keys until Pebble has committed it, and to change the filters.
-	// So a key is either added to partial, or is in Pebble before the scan begins.
-	commitMutex sync.Mutex
+	// So a key is either added to partial, or is in Pebble before the scan begins. A scan holds it for reading
+	// while it adds a page to the record index, which must get no pointer that a drain has replaced.
+	commitMutex sync.RWMutex
 	// partial is the filter of the scan in progress, or nil.
 	partial *keyFilter
 
@@ -54,9 +56,10 @@ type rowFilter struct {
 	rebuildKeyCount int64
 }
 
-func newRowFilter(base *pebbleDatabase, options Options) *rowFilter {
+func newRowFilter(base *pebbleDatabase, log *valuelog.Log, options Options) *rowFilter {
 	return &rowFilter{
 		base: base, smallBytes: int(options.RowCacheBytes / 4), maxBytes: int(options.MemoryBytes / 16),
+		log: log, records: recordIndex{maxBucketCount: int(options.MemoryBytes * 5 / 16 / cacheLineBytes)},
 		buildRequests: make(chan struct{}, 1), scannerCount: max(runtime.GOMAXPROCS(0)/processorsPerScanner, 1),
 	}
 }
@@ -82,52 +85,60 @@ func (f *rowFilter) addKeys(hashes []uint64) {
 	}
 }
 
-// buildOnRequest returns once closing is closed.
-func (f *rowFilter) buildOnRequest(closing <-chan struct{}) {
+// buildOnRequest returns once ctx ends.
+func (f *rowFilter) buildOnRequest(ctx context.Context) {
 	for {
 		select {
-		case <-closing:
+		case <-ctx.Done():
 			return
 		case <-f.buildRequests:
 		}
-		if complete := f.complete.Load(); complete != nil && complete.keyCount.Load() < f.rebuildKeyCount {
+		var table *recordTable
+		if recordCount := f.log.GetTotals().RecordCount; f.records.needsGrowth(recordCount) {
+			table = f.records.newLargerTable(recordCount)
+		} else if complete := f.complete.Load(); complete != nil && complete.keyCount.Load() < f.rebuildKeyCount {
 			continue
 		}
-		err := f.buildFilter(closing)
+		err := f.buildFilter(ctx, table)
 		if err != nil && !errors.Is(err, ErrClosed) {
 			f.base.logger.Warn("cannot build the store's filter of row keys", "error", err)
 		}
 	}
 }
 
-// buildFilter replaces the complete filter. If the scan fails, it leaves none.
-func (f *rowFilter) buildFilter(closing <-chan struct{}) error {
-	tableBytes := int(f.base.db.Metrics().Total().TablesSize)
-	byteCount := f.chooseSize(tableBytes)
+// buildFilter replaces the complete filter. If the scan fails, it leaves none. table, if set, replaces that of the record
+// index.
+func (f *rowFilter) buildFilter(ctx context.Context, table *recordTable) error {
+	byteCount := f.chooseSize(int(f.base.db.Metrics().Total().TablesSize))
 	built := newKeyFilter(byteCount)
-	f.setFilters(f.complete.Load(), built)
-	err := f.scanKeys(built, closing)
-	if err != nil {
-		f.setFilters(nil, nil)
-		return err
+	f.commitMutex.Lock()
+	if f.partial = built; table != nil {
+		f.records.beginFill(table)
 	}
+	f.commitMutex.Unlock()
+	err := f.scanKeys(ctx, built, table)
 	f.rebuildKeyCount = max(2*built.keyCount.Load(), int64(byteCount))
-	f.setFilters(built, nil)
-	return nil
-}
-
-func (f *rowFilter) setFilters(complete, partial *keyFilter) {
+	if err != nil {
+		built = nil
+	}
 	f.commitMutex.Lock()
 	defer f.commitMutex.Unlock()
-	f.complete.Store(complete)
-	f.partial = partial
+	f.complete.Store(built)
+	f.partial = nil
+	f.records.endFill()
+	return err
 }
 
 // scanKeys adds the key of every row that Pebble holds throughout the call, within the budget for background I/O.
-func (f *rowFilter) scanKeys(target *keyFilter, closing <-chan struct{}) error {
+// table may be nil.
+func (f *rowFilter) scanKeys(ctx context.Context, target *keyFilter, table *recordTable) error {
+	scanPage := func(keys span) ([]byte, error) { return f.scanPage(target, table, keys) }
 	task, rows := diskio.Task{Budget: f.base.fs.budget}, newPrefixSpan(prefixRow)
+	if table != nil {
+		task.GetPressure = f.records.getGrowthPressure
+	}
 	if f.complete.Load() != nil {
-		return f.scanRange(target, rows, task, closing)
+		return scanRowPages(ctx, rows, task, scanPage)
 	}
 	// Until the scan ends, each absent key costs random reads, which load the disk more than the scan does.
 	task.GetPressure = func() float64 { return 1 }
@@ -140,43 +151,30 @@ func (f *rowFilter) scanKeys(target *keyFilter, closing <-chan struct{}) error {
 	for i := range len(bounds) - 1 {
 		scanners.Go(func() error {
 			batchthread.BindGoroutine()
-			return f.scanRange(target, span{lower: bounds[i], upper: bounds[i+1]}, task, closing)
+			return scanRowPages(ctx, span{lower: bounds[i], upper: bounds[i+1]}, task, scanPage)
 		})
 	}
 	return scanners.Wait()
 }
 
-func (f *rowFilter) scanRange(
-	target *keyFilter, remaining span, task diskio.Task, closing <-chan struct{},
-) (err error) {
-	for err == nil && remaining.lower != nil {
-		select {
-		case <-closing:
-			return ErrClosed
-		default:
-		}
-		err = task.RunStep(func() (err error) {
-			remaining.lower, err = f.scanPage(target, remaining)
-			return err
-		})
+func (f *rowFilter) scanPage(target *keyFilter, table *recordTable, keys span) (next []byte, err error) {
+	if table != nil {
+		f.commitMutex.RLock()
+		defer f.commitMutex.RUnlock()
 	}
-	return err
-}
-
-// scanPage adds the first filterScanKeyCount of keys, and returns where to continue, or nil. It loads no value.
-func (f *rowFilter) scanPage(target *keyFilter, keys span) (next []byte, err error) {
-	var hashes []uint64
-	options := &pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper}
-	err = f.base.iterate(options, pebbleCursor{order: ascending, omitsValues: true}, func(key, _ []byte) error {
-		hashes = append(hashes, hashKey(key))
-		if len(hashes) < filterScanKeyCount {
-			return nil
+	var hashes, separatedHashes, recordIDs []uint64
+	next, err = f.base.scanRowPage(keys, func(key []byte, pointer rowPointer) {
+		hash := hashKey(key)
+		if hashes = append(hashes, hash); table != nil && pointer.id != 0 {
+			separatedHashes, recordIDs = append(separatedHashes, hash), append(recordIDs, pointer.id)
 		}
-		next = getSuccessor(key)
-		return errStopScan
 	})
 	for part := range slices.Chunk(hashes, prefetchCount) {
 		target.addKeys(part)
+	}
+	for start := 0; start < len(recordIDs); start += prefetchCount {
+		end := min(start+prefetchCount, len(recordIDs))
+		table.setRecords(separatedHashes[start:end], recordIDs[start:end])
 	}
 	return next, err
 }

@@ -31,7 +31,7 @@ func requireKeys(t *testing.T, s *Store, count int) {
 }
 
 func TestAbsentKeysAreAnsweredFromMemoryAfterARestart(t *testing.T) {
-	const keyCount = filterScanKeyCount + 100
+	const keyCount = rowPageKeyCount + 100
 	f := newPebbleFixture(t)
 	applyKeys(t, f.Store, 0, keyCount)
 	require.NoError(t, f.Close())
@@ -64,7 +64,7 @@ func TestParallelScanFindsTheKeysAtTheBoundsOfItsRanges(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, splitKeys)
 	filter, built := &rowFilter{base: base, scannerCount: fileCount}, newKeyFilter(1<<20)
-	require.NoError(t, filter.scanKeys(built, nil))
+	require.NoError(t, filter.scanKeys(t.Context(), built, nil))
 	for number := range fileCount * keysPerFile {
 		require.True(t, built.mayContain(hashKey(encodeTableKey(prefixRow, 1, fmt.Append(nil, number)))), number)
 	}
@@ -96,7 +96,9 @@ func TestDrainAddsKeysToTheFilterThatIsBeingBuilt(t *testing.T) {
 	require.NoError(t, f.Flush())
 	require.Eventually(t, func() bool { return filter.complete.Load() != nil }, testTimeout, pollInterval)
 	built := newKeyFilter(pageBytes)
-	filter.setFilters(filter.complete.Load(), built)
+	filter.commitMutex.Lock()
+	filter.partial = built
+	filter.commitMutex.Unlock()
 	applyKeys(t, f.Store, 0, 100)
 	require.NoError(t, f.Flush())
 	for number := range 100 {
@@ -107,7 +109,7 @@ func TestDrainAddsKeysToTheFilterThatIsBeingBuilt(t *testing.T) {
 func TestFilterGrowsWithTheStoreUpToItsShareOfMemory(t *testing.T) {
 	options := Options{MemoryBytes: 64 << 30}
 	options.setDefaults()
-	filter := newRowFilter(nil, options)
+	filter := newRowFilter(nil, nil, options)
 	require.Equal(t, 1<<20, filter.chooseSize(0))
 	require.Equal(t, 1<<30, filter.chooseSize(12<<30))
 	require.Equal(t, 4<<30, filter.chooseSize(100<<30))
@@ -116,7 +118,7 @@ func TestFilterGrowsWithTheStoreUpToItsShareOfMemory(t *testing.T) {
 func TestDefaultSizesFitASmallMachine(t *testing.T) {
 	options := Options{MemoryBytes: 2 << 30}
 	options.setDefaults()
-	filterBytes := int64(newRowFilter(nil, options).maxBytes)
+	filterBytes := int64(newRowFilter(nil, nil, options).maxBytes)
 	totalBytes := options.BlockCacheBytes + options.RowCacheBytes + 3*options.WriteBufferBytes + filterBytes
 	require.LessOrEqual(t, totalBytes, options.MemoryBytes/4)
 }

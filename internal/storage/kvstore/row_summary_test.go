@@ -14,12 +14,12 @@ import (
 
 // countingReader counts the bytes that the row cache loads.
 type countingReader struct {
-	pointReader
+	reader
 	byteCount int
 }
 
 func (r *countingReader) get(key []byte, visit func(value []byte) error) error {
-	return r.pointReader.get(key, func(value []byte) error {
+	return r.reader.get(key, func(value []byte) error {
 		r.byteCount += len(value)
 		return visit(value)
 	})
@@ -27,9 +27,10 @@ func (r *countingReader) get(key []byte, visit func(value []byte) error) error {
 
 func TestConditionsLoadALargeValueAtMostOnce(t *testing.T) {
 	f := newPebbleFixture(t)
-	cache := f.database.(*writeBuffer).cache
-	loads := &countingReader{pointReader: cache.base}
-	cache.base = loads
+	buffer := f.database.(*writeBuffer)
+	buffer.filter.records.deleteSpan(newPrefixSpan(prefixRow)) // The reads then use base in both layouts.
+	loads := &countingReader{reader: buffer.base}
+	buffer.base = loads
 	write := func(change logentry.Write) {
 		require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(change)))
 		require.NoError(t, f.Flush())
@@ -50,7 +51,7 @@ func TestConditionsLoadALargeValueAtMostOnce(t *testing.T) {
 	readRepeatedly()
 	require.Zero(t, loads.byteCount)
 
-	cache.summaries.rows.reset()
+	buffer.cache.summaries.rows.reset()
 	readRepeatedly()
 	require.InDelta(t, api.MaxValueBytes, loads.byteCount, 100)
 	require.Len(t, read(storedvalue.ReadOptions{MaxValueBytes: api.MaxValueBytes}).Data, api.MaxValueBytes)

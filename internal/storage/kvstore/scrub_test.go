@@ -51,7 +51,7 @@ func TestInterruptedScrubsReachTheLastFile(t *testing.T) {
 	}
 	names, err := f.listLiveFiles()
 	require.NoError(t, err)
-	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != blobExtension })
+	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != getValueExtension() })
 	damaged, err := f.fs.OpenReadWrite(f.root.getPath(dataName, names[len(names)-1]), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = damaged.WriteAt([]byte("damage"), 100)
@@ -77,7 +77,7 @@ func TestInterruptedScrubsReachTheLastFile(t *testing.T) {
 }
 
 func TestDiskBytesIncludeValuesAfterARestart(t *testing.T) {
-	f, _ := newClosedFixture(t, blobExtension)
+	f, _ := newClosedFixture(t, getValueExtension())
 	f.openStore()
 	metrics, err := f.GetMetrics()
 	require.NoError(t, err)
@@ -87,7 +87,7 @@ func TestDiskBytesIncludeValuesAfterARestart(t *testing.T) {
 // The footers hold the files' format versions, and an OPTIONS file the database's.
 func TestFlippedVersionIsDamageOrHasNoEffect(t *testing.T) {
 	t.Parallel()
-	for _, marker := range []string{tableExtension, blobExtension, "OPTIONS"} {
+	for _, marker := range []string{tableExtension, getValueExtension(), "OPTIONS"} {
 		t.Run(marker, func(t *testing.T) {
 			original, filePath := newClosedFixture(t, marker)
 			data, err := readFile(original.fs, filePath)
@@ -112,7 +112,7 @@ func TestFlippedVersionIsDamageOrHasNoEffect(t *testing.T) {
 }
 
 func TestScrubFindsAFileThatWasDamagedOrDeletedWhileOpen(t *testing.T) {
-	for _, marker := range []string{tableExtension, blobExtension} {
+	for _, marker := range []string{tableExtension, getValueExtension()} {
 		for name, damage := range map[string]func(*fixture, string){
 			"damaged": func(f *fixture, filePath string) { damageFirstBlock(t, f.fs, filePath) },
 			"deleted": func(f *fixture, filePath string) { require.NoError(t, f.fs.Remove(filePath)) },
@@ -189,7 +189,7 @@ func TestScrubFindsAMissingMarkerAndAnEarlierManifest(t *testing.T) {
 }
 
 func TestDamageThatADigestFindsFailsTheStore(t *testing.T) {
-	f, filePath := newClosedFixture(t, blobExtension)
+	f, filePath := newClosedFixture(t, getValueExtension())
 	damageFirstBlock(t, f.fs, filePath)
 	s, err := Open(testDirectory, newTestOptions(f.fs))
 	require.NoError(t, err)

@@ -35,9 +35,9 @@ type pebbleCursor struct {
 	iterator *pebble.Iterator
 	order    direction
 	limitKey []byte
-	// omitsValues makes every value nil, so that none is loaded from a blob file.
-	omitsValues bool
-	state       pebble.IterValidityState
+	// maxValueBytes, if positive, makes every longer value nil, so that none is loaded from a blob file.
+	maxValueBytes int
+	state         pebble.IterValidityState
 }
 
 func (c *pebbleCursor) seekStart(options *pebble.IterOptions) {

@@ -35,6 +35,8 @@ type Store struct {
 	runBackground func(work func())
 	retention     retentionPolicy
 	budget        *diskio.Budget
+	// separatesRows is nil for a store in memory.
+	separatesRows func() bool
 
 	// mutex is held for reading during every use of database and spill, and for writing to replace them.
 	mutex    sync.RWMutex
@@ -81,6 +83,7 @@ func Open(directory string, options Options) (*Store, error) {
 	return openStore(options.FS, directory, &Store{
 		health:        diskHealth,
 		budget:        options.Budget,
+		separatesRows: options.separatesRows,
 		runBackground: runGoroutine,
 		retention:     newRetentionPolicy(options.RequestIDRetention, options.RequestIDMemoryBytes),
 		openDatabase: func(directory string, mode openMode) (database, error) {

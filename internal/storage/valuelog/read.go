@@ -1,0 +1,238 @@
+package valuelog
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+// A batch of reads ends at any of these bounds.
+const (
+	maxBatchCount = 64
+	maxBatchBytes = maxBatchCount * pageBytes
+	// maxUnkeptCount bounds the descriptors that a reader holds beyond Options.MaxOpenFiles.
+	maxUnkeptCount = 4
+)
+
+// file is a finished file.
+type file struct {
+	fileInfo
+	// useMutex is held for reading during each use. A rewrite locks it for good once it has replaced the file, which
+	// makes it, and not the last reader, wait and delete.
+	useMutex sync.RWMutex
+	// The first read sets index and handle. So a node that serves no reads spends nothing on them.
+	index  atomic.Pointer[blockIndex]
+	handle atomic.Pointer[vfs.File]
+}
+
+// acquireFile returns the file for id with its useMutex held for reading, or nil.
+func (l *Log) acquireFile(id uint64) *file {
+	for {
+		files := *l.files.Load()
+		offset := findFile(files, id)
+		if offset == len(files) || id < FirstID {
+			return nil
+		}
+		if files[offset].useMutex.TryRLock() {
+			return files[offset]
+		}
+	}
+}
+
+// openFile returns a handle, which the caller closes unless the file keeps it.
+func (l *Log) openFile(f *file) (handle vfs.File, isKept bool, err error) {
+	if kept := f.handle.Load(); kept != nil {
+		return *kept, true, nil
+	}
+	opened, err := l.options.FS.Open(l.getPath(f.formatName()), vfs.RandomReadsOption)
+	if err != nil {
+		return nil, false, err
+	}
+	if isKept = l.openCount.Add(1) <= int64(l.options.MaxOpenFiles) && f.handle.CompareAndSwap(nil, &opened); !isKept {
+		l.openCount.Add(-1)
+	}
+	return opened, isKept, nil
+}
+
+func (l *Log) closeFile(f *file) error {
+	kept := f.handle.Swap(nil)
+	if kept == nil {
+		return nil
+	}
+	l.openCount.Add(-1)
+	return (*kept).Close()
+}
+
+// Lookup selects the record that has both ID and Key.
+type Lookup struct {
+	ID  uint64
+	Key []byte
+}
+
+// readBatch holds the blocks that one call of diskio.ReadBatch reads.
+type readBatch struct {
+	blocks    []batchBlock
+	reads     []diskio.Read
+	memory    []byte
+	byteCount int
+	// acquired and unkept are released after the reads.
+	acquired []*file
+	unkept   []vfs.File
+}
+
+// batchBlock may hold the records of the lookups [firstLookup, endLookup).
+type batchBlock struct {
+	file                   *file
+	location               blockLocation
+	firstLookup, endLookup int
+}
+
+var batchPool = sync.Pool{New: func() any { return new(readBatch) }}
+
+// ReadRecords visits, in order, the value of each lookup whose record exists, until visit returns an error. offset is
+// that of the lookup, and value is valid only during the call. The reads of several lookups run in parallel.
+func (l *Log) ReadRecords(lookups []Lookup, visit func(offset int, value []byte) error) (err error) {
+	batch := batchPool.Get().(*readBatch)
+	defer batchPool.Put(batch)
+	for next := 0; next < len(lookups) && err == nil; {
+		batch.blocks, batch.reads = batch.blocks[:0], batch.reads[:0]
+		for batch.byteCount = 0; next < len(lookups) && !batch.isFull() && err == nil; next++ {
+			err = l.planRead(batch, next, lookups[next].ID)
+		}
+		if err == nil {
+			batch.readBlocks()
+		}
+		if err = errors.Join(err, batch.releaseFiles()); err == nil {
+			err = batch.visitRecords(lookups, visit)
+		}
+	}
+	return err
+}
+
+// planRead adds the block of the lookup at offset, unless the previous lookup has the same.
+func (l *Log) planRead(batch *readBatch, offset int, id uint64) error {
+	source := l.acquireFile(id)
+	if source == nil {
+		return nil
+	}
+	batch.acquired = append(batch.acquired, source)
+	handle, isKept, err := l.openFile(source)
+	if err != nil {
+		return err
+	} else if !isKept {
+		batch.unkept = append(batch.unkept, handle)
+	}
+	index := source.index.Load()
+	if index == nil {
+		loaded, err := source.readIndex(handle)
+		if err != nil {
+			return err
+		}
+		index = &loaded
+		source.index.Store(index)
+	}
+	location, isFound := source.findBlock(*index, id)
+	if !isFound {
+		return nil
+	}
+	if last := len(batch.blocks) - 1; last >= 0 && batch.blocks[last].file == source && batch.blocks[last].location == location {
+		batch.blocks[last].endLookup = offset + 1
+		return nil
+	}
+	batch.blocks = append(batch.blocks, batchBlock{source, location, offset, offset + 1})
+	batch.reads = append(batch.reads, diskio.Read{File: handle, Offset: location.start})
+	batch.byteCount += int(location.end - location.start)
+	return nil
+}
+
+func (b *readBatch) isFull() bool {
+	return len(b.reads) >= maxBatchCount || b.byteCount >= maxBatchBytes || len(b.unkept) >= maxUnkeptCount
+}
+
+func (b *readBatch) readBlocks() {
+	b.memory = slices.Grow(b.memory[:0], b.byteCount)
+	unused := b.memory[:b.byteCount]
+	for i, block := range b.blocks {
+		size := block.location.end - block.location.start
+		b.reads[i].Buffer, unused = unused[:size], unused[size:]
+	}
+	diskio.ReadBatch(b.reads)
+}
+
+func (b *readBatch) releaseFiles() (err error) {
+	for _, handle := range b.unkept {
+		err = errors.Join(err, handle.Close())
+	}
+	for _, source := range b.acquired {
+		source.useMutex.RUnlock()
+	}
+	b.acquired, b.unkept = b.acquired[:0], b.unkept[:0]
+	return err
+}
+
+func (b *readBatch) visitRecords(lookups []Lookup, visit func(offset int, value []byte) error) error {
+	for i, block := range b.blocks {
+		if err := b.reads[i].Err; err != nil {
+			return err
+		}
+		start, err := block.file.openBlock(block.location, b.reads[i].Buffer)
+		if err != nil {
+			return err
+		}
+		for offset := block.firstLookup; offset < block.endLookup; offset++ {
+			reader := start
+			for reader.readNext() && reader.id < lookups[offset].ID {
+			}
+			if reader.id == lookups[offset].ID && reader.hasKey(lookups[offset].Key) {
+				if err := visit(offset, reader.value); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// scanFile verifies every byte of a file, and visits its records until visit returns an error.
+func scanFile(fs vfs.FS, path string, info *fileInfo, visit func(*record) error) (err error) {
+	source, err := fs.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, source.Close()) }()
+	index, err := info.readIndex(source)
+	// window holds the bytes of the file from windowStart on.
+	var window []byte
+	var windowStart int64
+	for i := 0; i < len(index) && err == nil; i++ {
+		location := info.locateBlock(index, i)
+		if location.end > windowStart+int64(len(window)) {
+			windowStart = location.start
+			size := int(max(min(diskio.StepBytes, info.byteCount-windowStart), location.end-windowStart))
+			window = slices.Grow(window[:0], size)[:size]
+			if _, err := source.ReadAt(window, windowStart); err != nil {
+				return err
+			}
+		}
+		var reader blockReader
+		reader, err = info.openBlock(location, window[location.start-windowStart:location.end-windowStart])
+		for err == nil && reader.readNext() {
+			err = visit(&reader.record)
+		}
+	}
+	return err
+}
+
+// VerifyFile checks every checksum of the log's file at path.
+func VerifyFile(fs vfs.FS, path string) error {
+	info, isValid := parseName(fs.PathBase(path))
+	if !isValid {
+		return nil
+	}
+	return scanFile(fs, path, &info, func(*record) error { return nil })
+}
