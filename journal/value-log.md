@@ -41,3 +41,28 @@ Skipping only the files that a snapshot can reference starves under overlapping 
 The first blocks had up to 4 KiB at any offset, and so usually covered two pages. [A miss of the page cache costs the kernel for each page](batched-reads.md).
 Padding each block to a page would waste about 6% of the bytes. Instead, the record that crosses a page boundary is a block by itself.
 That doubles the sparse index, to 16 bytes a page, and only on a node that reads the file.
+
+## The first run
+
+11 million rows in a control group, on a machine with a load average of up to 90, so only its counts mean anything.
+
+- **The index did not grow in time.** Its scan was paced like a scrub, and the larger table served no read until it was full. For a minute, 4 of 10 million rows had a slot,
+  and a cold read took three times as long. Both tables now serve reads, and the scan's pressure follows the load of the smaller.
+- **It ran out of memory twice,** in 240 and 400 MiB. The index takes 5/16 of the memory on top of caches that were sized without it. A node needs one budget.
+- A census took about 1.6 µs for each write, where I had estimated 0.8. Pebble's compactions of the pointers took 4.5.
+
+## Pebble's levels
+
+The multiplier of 30 keeps the upper levels small, because a blob stays until the overwriting key reaches it. A census has no such delay.
+`BenchmarkSteadyState` on tmpfs with a write buffer of 2 MiB and 4.3 million rows, which stands for 550 million. One run each, side by side on a busy machine;
+three intervals of 3 million writes.
+
+| Layout | Base level, multiplier | Bytes written for each write | CPU, µs | Peak store, GB |
+|---|---|---|---|---|
+| Blob files | 8 buffers, 30 | 976, 874, 839 | 13.4, 11.8, 11.8 | 2.0, 2.5, 3.0 |
+| Value log | 8, 30 | 864, 881, 904 | 11.9, 10.7, 10.6 | 2.2, 2.5, 2.7 |
+| | 3, 10 | 722, 711, 779 | 9.6, 8.9, 9.1 | 2.3, 2.7, 2.8 |
+| | **2, 8** | 612, 691, 723 | 8.4, 8.3, 8.6 | 2.3, 2.6, 2.8 |
+| | 2, 5 | 648, 672, 710 | 9.4, 8.5, 8.8 | 2.3, 2.6, 2.8 |
+
+The blob layout's backlog was growing, so its last figures understate. No run had reached a steady state.
