@@ -52,7 +52,7 @@ func (s shell) tryCommand(arguments ...string) (output, diagnostics string, err 
 	defer cancel()
 	command := exec.CommandContext(ctx, clustertest.GetExecutable(), arguments...)
 	var stdout, stderr strings.Builder
-	command.Env = s.environment
+	command.Env = s.withEnvironment(clustertest.GetStateAssignment()).environment
 	command.Stdin = strings.NewReader(s.input)
 	command.Stdout = &stdout
 	command.Stderr = &stderr

@@ -70,6 +70,7 @@ func (f *fixture) newCommand(arguments ...string) *exec.Cmd {
 	command.Dir = f.directory
 	command.Env = []string{
 		"QUORATE_CA=tls/ca.crt", "QUORATE_USER=admin", "QUORATE_PASSWORD=first", "QUORATE_ADDR=" + f.nodes[0].ClientAddress,
+		clustertest.GetStateAssignment(),
 	}
 	return command
 }

@@ -4,6 +4,7 @@ package clustertest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -34,7 +35,7 @@ func RunTests(m *testing.M, programs ...string) int {
 		}
 		build := exec.CommandContext(context.Background(), "go", arguments...)
 		build.Stderr = os.Stderr
-		err = build.Run()
+		err = errors.Join(build.Run(), os.Setenv(stateVariable, filepath.Join(directory, "state")))
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "build quorate:", err)
@@ -42,6 +43,13 @@ func RunTests(m *testing.M, programs ...string) int {
 	}
 	return m.Run()
 }
+
+// stateVariable names the directory in which backup and archive record mount points. Its default is in the user's home.
+const stateVariable = "XDG_STATE_HOME"
+
+// GetStateAssignment returns the entry that keeps a command out of the user's home directory. A command needs it if it
+// does not inherit the environment of RunTests.
+func GetStateAssignment() string { return stateVariable + "=" + os.Getenv(stateVariable) }
 
 // GetExecutable returns the binary that RunTests has built.
 func GetExecutable() string { return executable }
