@@ -32,6 +32,7 @@ requests behind a deferred read, and the gateway resends only those that were su
 
 A refusal is how the leader sheds load, so its cancellation must not add to that load. The leader logs one only if it would admit a write that commits at the safe index:
 not for overload, not with a full disk, and not while the monitor finds the scope `majority` unreachable. A repeat under the same ID logs nothing either.
+Nor does a refusal whose floor waits for a replica that runs but lags: that omission was [F358](bugs/f358-cancellations-starve-a-slow-replica.md).
 
 | Option | Why not |
 |---|---|

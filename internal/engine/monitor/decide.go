@@ -31,6 +31,9 @@ type ScopeState struct {
 	// Blocking then holds the nodes that the floor waits for.
 	Unreachable bool
 	Blocking    api.NodeSet
+	// IsBacklogged says that the scope is Unreachable although a node of Blocking is running. That node has a backlog,
+	// which every further log entry lengthens.
+	IsBacklogged bool
 	// CommitDelay is the minimum latency that LAG CONTROL imposes.
 	CommitDelay     time.Duration
 	TransitionCount uint64
@@ -197,6 +200,7 @@ func (m *Monitor) updateReachability(now host.Time, state *ScopeState) {
 	if state.Unreachable {
 		state.Blocking = m.lags.selectAtLeast(floor.Rule.GetNodes(), lag)
 	}
+	state.IsBacklogged = state.Unreachable && state.Blocking&m.replicas.SelectReachable(now) != 0
 }
 
 // updateCommitDelay raises the delay from zero to its maximum as the time that a replica needs for its backlog

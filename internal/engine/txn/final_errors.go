@@ -5,6 +5,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -32,15 +33,15 @@ func (s *Sequencer) needsFinalError(r *prefetchedRequest) bool {
 }
 
 // refuseWrite follows a lookup that has found no outcome of r, and checkAge. It returns the reply for cause, or nil if
-// that is on its way.
-func (s *Sequencer) refuseWrite(r *prefetchedRequest, cause *api.Error) *api.Error {
+// that is on its way. writeScope is nil if r has an unknown table or scope.
+func (s *Sequencer) refuseWrite(r *prefetchedRequest, writeScope *commit.Scope, cause *api.Error) *api.Error {
 	mayBeInOtherLog := r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil
 	switch {
 	case cause.Code != api.CodeRefused || r.Origin == 0 || mayBeInOtherLog:
 		return cause
 	case !s.caller.NeedsFinalError && !isUnresolved(s.findAttempt(r)):
 		return cause.MarkAllAttempts()
-	case !s.caller.NeedsFinalError || cause.IsOverload() || !s.admitsCancellation() || s.isListedAsLost(r):
+	case !s.caller.NeedsFinalError || isShed(r, writeScope, cause) || !s.admitsCancellation() || s.isListedAsLost(r):
 		s.host.CountEvent("refusal_not_final")
 		return cause
 	}
@@ -49,6 +50,13 @@ func (s *Sequencer) refuseWrite(r *prefetchedRequest, cause *api.Error) *api.Err
 	s.host.CountEvent("final_error_logged")
 	record := s.logOutcome(logentry.Entry{Kind: logentry.KindCancel, ID: r.key})
 	return s.answerAfterOutcome(record, &api.Response{Error: cause.MarkAllAttempts()})
+}
+
+// isShed reports whether the refusal of r relieves the leader or a lagging replica. A refusal returns at once, so its
+// clients could otherwise log cancellations faster than that replica receives them, and it would never catch up. The
+// cancellations after aborts are no more than the writes that were admitted.
+func isShed(r *prefetchedRequest, writeScope *commit.Scope, cause *api.Error) bool {
+	return cause.IsOverload() || (writeScope != nil && writeScope.Monitor.IsBacklogged && !r.CancelsID)
 }
 
 // admitsCancellation reports whether the leader would admit a write that commits at the safe index. Otherwise a

@@ -98,7 +98,7 @@ func (s *Sequencer) answerUnresolvable(r *prefetchedRequest, cause *api.Error) *
 	if err != nil {
 		return err
 	}
-	return s.refuseWrite(r, cause)
+	return s.refuseWrite(r, nil, cause)
 }
 
 // resolveResendScope returns the scope that r names, if it still exists. Otherwise nothing records the floor of the

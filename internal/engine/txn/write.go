@@ -49,7 +49,7 @@ func (s *Sequencer) sequenceWrite(r *prefetchedRequest) *api.Error {
 		return nil
 	}
 	if err := s.sequenceNewWrite(r, writeScope); err != nil {
-		return s.refuseWrite(r, err)
+		return s.refuseWrite(r, writeScope, err)
 	}
 	return nil
 }
