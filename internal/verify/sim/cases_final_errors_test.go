@@ -162,6 +162,35 @@ func TestAttemptBetweenAnAbortAndItsCancellationGivesBothCallsItsReceipt(t *test
 	s.requireValue("sailings", "s", "1")
 }
 
+// The gateway has the provisional abort. The leader fails before it gets the flagged write, or before it answers that.
+func TestFailoverBetweenAnAbortAndItsCancellation(t *testing.T) {
+	for name, isLogged := range map[string]bool{"request lost": false, "reply lost": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.blockChannel("c3", host.ChannelReplication)
+			booking := newIDWrite("", "x", briefAllScope, newIncrement("sailings", "s"))
+			first := s.startCall("a2", booking)
+			s.runFor(20 * time.Millisecond)
+			if isLogged {
+				s.requireCondition(func() bool { return s.eventCounts["final_error_logged"] == 1 })
+				s.blockChannel("a1", host.ChannelReply)
+				s.runFor(10 * time.Millisecond)
+			} else {
+				s.blockChannel("a2", host.ChannelRequest)
+				s.requireCondition(func() bool { return first.Request.CancelsID })
+			}
+			require.False(t, first.isCompleted())
+			s.killNodes("a1")
+			s.network.removeAllFaults()
+			s.requireErrorText(api.CodeAborted, "within the scope's timeout", first)
+			require.Equal(t, 1, s.eventCounts["final_error_logged"])
+			booking.Scope = []byte("majority")
+			s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, s.startCall("b1", booking))
+			s.requireValue("sailings", "s", "")
+		})
+	}
+}
+
 func TestFailuresWithoutAMajorityLogNothingAndLeaveTheirIDsOpen(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	// A leader whose log reaches no replica is replaced. Here too few run to follow a successor.
