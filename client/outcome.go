@@ -92,8 +92,12 @@ type Loss struct {
 	LastIndex uint64 `json:"last_index,omitempty"`
 	// LastEpoch, unless it is 0, says that every write of the epochs after Epoch, up to this one, is lost too. A restore
 	// or a recovery sets it.
-	LastEpoch uint64   `json:"last_epoch,omitempty"`
-	Tables    []string `json:"tables"`
+	LastEpoch uint64 `json:"last_epoch,omitempty"`
+	// ForeignEpochs accompanies LastEpoch. It holds the first and the last epoch of each later range that belongs to other
+	// clusters, such as another restore of the same backup. Their writes are lost too. It applies only to the receipts
+	// that preceded ListLosses, because this cluster can move into the last range when all its nodes restart.
+	ForeignEpochs [][2]uint64 `json:"foreign_epochs,omitempty"`
+	Tables        []string    `json:"tables"`
 	// State is in_doubt while a fence stands, and otherwise lost.
 	State string `json:"state"`
 	// Time, unless it is 0, is the Unix time in milliseconds of the failover that followed these writes.
@@ -150,6 +154,11 @@ func (d *decoder) decodeLossElement(element resp.Value) lossElement {
 		State:      d.getField(element, "state").GetText(),
 		Time:       element.GetField("time").Integer,
 		Possible:   element.GetField("possible").Integer != 0,
+	}
+	for _, epochs := range element.GetField("foreign_epochs").Elements {
+		var bounds [2]uint64
+		copy(bounds[:], decodeList(epochs, func(epoch resp.Value) uint64 { return uint64(epoch.Integer) }))
+		loss.ForeignEpochs = append(loss.ForeignEpochs, bounds)
 	}
 	if loss.UndecidedCount = int(element.GetField("undecided_count").Integer); loss.UndecidedCount > 0 {
 		loss.Undecided = decodeList(d.getField(element, "undecided"), d.decodePosition)

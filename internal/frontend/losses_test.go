@@ -63,7 +63,10 @@ func listExpectedLosses() (losses []client.Loss) {
 		})
 	}
 	losses[mergedCount].LastIndex = 0
-	return append(losses, client.Loss{Epoch: 7, AfterIndex: 9, LastEpoch: 70, Tables: []string{"t"}, State: "lost"})
+	return append(losses, client.Loss{
+		Epoch: 7, AfterIndex: 9, LastEpoch: 70, ForeignEpochs: [][2]uint64{{71, 1<<53 - 1}}, Tables: []string{"t"},
+		State: "lost",
+	})
 }
 
 func listClientLosses(t *testing.T, node *respservertest.Node) []client.Loss {
@@ -97,6 +100,7 @@ func TestHTTPReplyStatesTheRestOfALossRecordAsPartlyLost(t *testing.T) {
 		Epoch: 1, AfterIndex: forkIndex + 20_000, Tables: []string{"t", "u"}, State: "partly_lost", Next: rest.Next,
 	}, rest)
 	require.EqualValues(t, 70, first[10_001].LastEpoch)
+	require.Equal(t, [][2]uint64{{71, 1<<53 - 1}}, first[10_001].ForeignEpochs)
 
 	second := fetchLosses(http.MethodPost, `{"cursor": "`+rest.Next+`"}`)
 	require.Len(t, second, 10_001)

@@ -66,6 +66,34 @@ func (s *State) IsForeign(position api.Position) bool {
 	return epoch != 0 && isOutside && !s.History.Contains(position)
 }
 
+// ListForeignEpochs returns the first and the last epoch of each range above afterEpoch in which no write of this
+// cluster's history lies. Another restore of the same backup draws its epochs independently, so no bound that a restore
+// stores can cover them. The last range has no practical end, and a later SkipEpochs moves this cluster into it.
+func (s *State) ListForeignEpochs(afterEpoch uint64) (ranges [][2]uint64) {
+	ownEpochs := []uint64{s.Epoch}
+	for _, start := range s.History {
+		ownEpochs = append(ownEpochs, start.Epoch)
+	}
+	for _, skip := range s.Skips {
+		ownEpochs = append(ownEpochs, skip.To) // A fork can remove an epoch from the history, and a merge keep its writes.
+	}
+	slices.Sort(ownEpochs)
+	first := afterEpoch + 1
+	for _, epoch := range ownEpochs {
+		if epoch <= afterEpoch {
+			continue
+		}
+		if first+foreignEpochDistance < epoch {
+			ranges = append(ranges, [2]uint64{first, epoch - foreignEpochDistance - 1})
+		}
+		first = epoch + foreignEpochDistance + 1
+	}
+	if first <= maxExactEpoch {
+		ranges = append(ranges, [2]uint64{first, maxExactEpoch})
+	}
+	return ranges
+}
+
 // ListUnexaminedEpochs returns the epochs at which release 0.2.0 restored a backup. Their suspended writes are lost,
 // but in no loss record.
 func (s *State) ListUnexaminedEpochs() (epochs []uint64) {

@@ -43,3 +43,18 @@ func TestRunsOfALossIncludeExactlyItsIndexes(t *testing.T) {
 	loss.SetRuns([]uint64{5, 6, 8, 12, 13, 20})
 	require.Equal(t, map[uint64]uint64{4: 6, 7: 8, 11: 13, 19: 20}, maps.Collect(loss.ScanRuns))
 }
+
+func TestForeignEpochsOmitEveryEpochNearTheClustersOwn(t *testing.T) {
+	const unit, distance = 1000 * foreignEpochDistance, foreignEpochDistance
+	state := &State{
+		Epoch: 5 * unit, Skips: []SkipEpochs{{From: 2*unit + 2, To: 3 * unit}, {From: 3*unit + 1, To: 5 * unit}},
+		History: History{{Epoch: 1}, {Epoch: unit + 1}, {Epoch: 2 * unit}, {Epoch: 2*unit + 1}},
+	}
+	require.Equal(t, [][2]uint64{
+		{unit + distance + 2, 2*unit - distance - 1},
+		{2*unit + distance + 2, 3*unit - distance - 1},
+		{3*unit + distance + 1, 5*unit - distance - 1},
+		{5*unit + distance + 1, maxExactEpoch},
+	}, state.ListForeignEpochs(unit))
+	require.Empty(t, (&State{Epoch: maxExactEpoch}).ListForeignEpochs(maxExactEpoch-1))
+}

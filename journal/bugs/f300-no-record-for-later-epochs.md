@@ -12,6 +12,6 @@
 | **`last_epoch` in the record of the backup's last epoch** | Chosen. It is the last epoch before those of the new cluster |
 
 **Fix.** A restore and a recovery set `Loss.LastEpoch`. The bound must exceed the old cluster's epochs, which rise by up to 10^10 at each restart of all nodes. With a new epoch drawn from the next 10^12, one restart would have passed it about once in 200 restores.
-So the draw now starts 10^12 later, which takes at least 100 such restarts after the backup. `AWAIT` answers `LOST` in any case.
+So the draw now starts 10^12 later, which takes at least 100 such restarts after the backup. `AWAIT` answers `LOST` in any case. The bound missed the writes of another restore: see [F377](f377-no-record-for-another-restore.md).
 
 **Test.** `TestLossesOfARestoreIncludeTheEpochsAfterTheBackup` in `internal/node`.

@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/client"
@@ -156,8 +157,22 @@ func (c *Console) PrintLosses(losses []client.Loss) error {
 			}
 			r.addRow(loss.Epoch, loss.AfterIndex, state, loss.Tables, failoverTime)
 		}
+		addForeignEpochs(r, losses)
 		addUndecided(r, losses)
 	})
+}
+
+// addForeignEpochs prints those of the first restore, which include those of the later ones.
+func addForeignEpochs(r report, losses []client.Loss) {
+	offset := slices.IndexFunc(losses, func(loss client.Loss) bool { return len(loss.ForeignEpochs) > 0 })
+	if offset < 0 {
+		return
+	}
+	r.addRow()
+	r.addLine("Any write of these epochs so far is lost too. It is of another cluster, such as another restore of the backup:")
+	for _, epochs := range losses[offset].ForeignEpochs {
+		r.addLine("  %d to %d", epochs[0], epochs[1])
+	}
 }
 
 // undecidedHeading takes the number of writes.

@@ -89,6 +89,9 @@ func (b *Backend) appendLossPage(
 		Epoch: loss.Epoch, LastEpoch: loss.LastEpoch, Tables: state.GetTableNames(tables), State: "lost",
 		Time: loss.UnixMicros / 1000, Possible: loss.IsPossible, UndecidedCount: loss.Undecided.Count,
 	}
+	if loss.LastEpoch != 0 {
+		element.ForeignEpochs = state.ListForeignEpochs(loss.LastEpoch)
+	}
 	for _, index := range loss.Undecided.Indexes {
 		element.Undecided = append(element.Undecided, api.Position{Epoch: loss.Epoch, Index: index})
 	}

@@ -13,7 +13,7 @@ func appendLosses(buffer []byte, protocol resp.Protocol, losses []service.Loss) 
 	for _, loss := range losses {
 		fieldCount := 4
 		for _, isPresent := range []bool{
-			loss.LastIndex != 0, loss.LastEpoch != 0, loss.Next != "", loss.Time != 0, loss.Possible,
+			loss.LastIndex != 0, loss.LastEpoch != 0, len(loss.ForeignEpochs) > 0, loss.Next != "", loss.Time != 0, loss.Possible,
 		} {
 			if isPresent {
 				fieldCount++
@@ -31,6 +31,12 @@ func appendLosses(buffer []byte, protocol resp.Protocol, losses []service.Loss) 
 		}
 		if loss.LastEpoch != 0 {
 			buffer = appendIntegerField(buffer, "last_epoch", int64(loss.LastEpoch))
+		}
+		if len(loss.ForeignEpochs) > 0 {
+			buffer = resp.AppendArrayHeader(resp.AppendBulk(buffer, "foreign_epochs"), len(loss.ForeignEpochs))
+			for _, epochs := range loss.ForeignEpochs {
+				buffer = resp.AppendInteger(resp.AppendInteger(resp.AppendArrayHeader(buffer, 2), int64(epochs[0])), int64(epochs[1]))
+			}
 		}
 		if loss.Next != "" {
 			buffer = appendTextField(buffer, "next", loss.Next)
@@ -65,6 +71,13 @@ func ParseLosses(reply resp.Value) ([]service.Loss, error) {
 		}
 		for _, table := range element.GetField("tables").Elements {
 			loss.Tables = append(loss.Tables, table.GetText())
+		}
+		for _, epochs := range element.GetField("foreign_epochs").Elements {
+			if len(epochs.Elements) != 2 {
+				return nil, fmt.Errorf("a node's reply to LOSSES has a range of %d epochs, expected 2", len(epochs.Elements))
+			}
+			first, last := epochs.Elements[0].Integer, epochs.Elements[1].Integer
+			loss.ForeignEpochs = append(loss.ForeignEpochs, [2]uint64{uint64(first), uint64(last)})
 		}
 		for _, text := range element.GetField("undecided").Elements {
 			position, err := api.ParsePosition(text.GetText())

@@ -17,6 +17,7 @@ func TestParseLossesKeepsEveryField(t *testing.T) {
 	complete := service.Loss{
 		Epoch: 3, AfterIndex: 10, LastIndex: 20, Tables: []string{"a", "b"}, State: "lost", Time: 1_700_000_000_000,
 		Possible: true, Undecided: []api.Position{{Epoch: 3, Index: 7}}, UndecidedCount: 2, LastEpoch: 70, Next: "0-10",
+		ForeignEpochs: [][2]uint64{{71, 80}, {90, 1<<53 - 1}},
 	}
 	for field, value := range reflect.ValueOf(complete).Fields() {
 		require.False(t, value.IsZero(), "the test sets no value for %s", field.Name)

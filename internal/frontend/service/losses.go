@@ -12,9 +12,10 @@ type Loss struct {
 	AfterIndex uint64 `json:"after_index"`
 	// LastIndex, unless 0, is the last index that the record includes.
 	LastIndex uint64 `json:"last_index,omitempty"`
-	// LastEpoch is metadata.Loss.LastEpoch.
-	LastEpoch uint64   `json:"last_epoch,omitempty"`
-	Tables    []string `json:"tables"`
+	// LastEpoch is metadata.Loss.LastEpoch. ForeignEpochs is then metadata.State.ListForeignEpochs above it.
+	LastEpoch     uint64      `json:"last_epoch,omitempty"`
+	ForeignEpochs [][2]uint64 `json:"foreign_epochs,omitempty"`
+	Tables        []string    `json:"tables"`
 	// State is in_doubt while a fence stands, and lost for a run of a loss record. It is partly_lost for the rest of a
 	// record that exceeds a page, and Next is then the cursor of that rest.
 	State string `json:"state"`
