@@ -73,6 +73,9 @@ func (*constantStore) Get(_ api.TableID, key []byte, options storedvalue.ReadOpt
 	}
 }
 
+// GetRows finds no row, like Get for a key that is not in memory.
+func (*constantStore) GetRows([]storage.RowRead) error { return nil }
+
 func (*constantStore) GetRequest(storage.RequestQuery) (storage.RequestRecord, error) {
 	return storage.RequestRecord{}, nil
 }

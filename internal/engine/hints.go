@@ -9,12 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-const (
-	// About readsPerHintJob reads are made in series, and answered together.
-	readsPerHintJob = 3
-	// Queries are ignored while maxHintJobs are unfinished, as they are on a stalled disk.
-	maxHintJobs = 256
-)
+// Queries are ignored while maxHintJobs are unfinished, as they are on a stalled disk.
+const maxHintJobs = 256
 
 func (e *Engine) receiveHintMessage(from api.NodeID, payload []byte) error {
 	if forward.IsHintQuery(payload) {
@@ -33,7 +29,7 @@ func (e *Engine) receiveHintMessage(from api.NodeID, payload []byte) error {
 
 func (e *Engine) answerHintQuery(leader api.NodeID, query forward.HintQuery) {
 	for rest := query.Reads; len(rest) > 0 && e.hintJobCount < maxHintJobs; {
-		readCount := min(readsPerHintJob, len(rest))
+		readCount := min(storeread.RowsPerJob, len(rest))
 		for readCount < len(rest) && rest[readCount].Request == rest[readCount-1].Request {
 			readCount++
 		}

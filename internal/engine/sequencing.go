@@ -46,6 +46,7 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 		start = l.recordSequencing(s, start)
 	}
 	deadline = min(l.advanceSnapshots(now), l.sequencer.Hints.Advance(now))
+	deadline = min(deadline, l.sequencer.AdvanceReads(now)) // The streams and the overdue hints have added their rows.
 	if operationBudget <= 0 {
 		l.issuer.ObserveLoopDelay(l.streams.getLoopDelay(now))
 		return now

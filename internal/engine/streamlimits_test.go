@@ -35,6 +35,7 @@ func (f *routerFixture) sendRequests(id forward.StreamID, deferralCount uint64, 
 	}
 	for s.batches.Len() > 0 {
 		s.sequence(f.Time, f.leader.sequencer, &f.leader.engine.view, new(maxPassOperations))
+		f.leader.sequencer.AdvanceReads(f.Time)
 		for _, job := range f.jobs {
 			job()
 		}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,8 +41,10 @@ func (f *streamFixture) acceptBatch(deferralCount uint64, requests ...api.Reques
 	f.runPass()
 }
 
+// runPass starts a job for the collected rows even if an earlier one still runs.
 func (f *streamFixture) runPass() {
 	f.leader.streams.ready[0].sequence(f.Time, f.leader.sequencer, &f.leader.engine.view, new(maxPassOperations))
+	f.leader.sequencer.AdvanceReads(math.MaxInt64)
 }
 
 func (f *streamFixture) runJobs() {

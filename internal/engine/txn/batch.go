@@ -4,7 +4,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/slicepool"
 	"github.com/tervola/quorate/internal/codec/forward"
-	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -44,9 +43,9 @@ type Batch struct {
 	queue                     *Queue
 	// The first admittedCount requests have been given to queue.
 	admittedCount, sequencedCount int
-	// hintWaitCount requests await hints.
-	jobCount, hintWaitCount int
-	isReleased              bool
+	// workerWaitCount requests are in jobs, which may not have started, and hintWaitCount await hints.
+	workerWaitCount, hintWaitCount int
+	isReleased                     bool
 	// isExpiry says that the requests are the Expirer's. They take no hints, because they read whole rows.
 	isExpiry bool
 }
@@ -99,7 +98,7 @@ func (p *Preparer) Prepare(requests []api.Request) *Batch {
 		if r.query != nil || len(r.Operations) > forward.MaxHintedOperations {
 			continue
 		}
-		err := readPoints(p.store, r, storedvalue.ReadOptions{MemoryOnly: true})
+		err := readFromMemory(p.store, r)
 		if err != nil {
 			return nil // A worker repeats the read, and reports the error.
 		}

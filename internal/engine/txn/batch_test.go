@@ -76,8 +76,12 @@ func (s slowStore) Get(table api.TableID, key []byte, options storedvalue.ReadOp
 	if options.MemoryOnly {
 		return storedvalue.Value{}, storage.ErrNotInMemory
 	}
-	*s.now += time.Millisecond
 	return s.Store.Get(table, key, options)
+}
+
+func (s slowStore) GetRows(reads []storage.RowRead) error {
+	*s.now += time.Duration(len(reads)) * time.Millisecond
+	return s.Store.GetRows(reads)
 }
 
 func TestSlowReadsCountAsReadLoad(t *testing.T) {

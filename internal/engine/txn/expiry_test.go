@@ -26,7 +26,7 @@ func (f *fixture) runExpirer(expirer *Expirer, duration time.Duration) int {
 		f.durable[0], f.grants.SafeIndex = f.GetLastIndex(), f.GetLastIndex()
 		f.tracker.Advance(f.host.Time)
 		f.host.Time += time.Millisecond
-		f.host.RunPending()
+		f.finishReads()
 	}
 	return len(f.entries) - firstCount
 }

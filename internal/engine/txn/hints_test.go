@@ -180,7 +180,7 @@ func TestKeysAreSpreadOverTheReplicasThatAnswer(t *testing.T) {
 		}
 		f.host.Time += time.Second
 		f.sequencer.Hints.Advance(f.host.Time)
-		f.host.RunPending()
+		f.finishReads()
 		require.False(t, batch.IsReading())
 		return replicas, len(queries[3])
 	}

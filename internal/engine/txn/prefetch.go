@@ -1,77 +1,136 @@
 package txn
 
 import (
-	"cmp"
-	"errors"
+	"math"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
-	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/storage"
 )
 
-// readsPerJob is how many store reads one worker performs before a batch is split between workers.
-const readsPerJob = 8
+// This file divides reads into jobs, and prefetcher.go runs a job.
+//
+// Most of the CPU time of a disk read goes to putting a thread to sleep and waking it, and the rows of one job share that
+// cost. A request batch has only a few cold rows, so the rows of all streams are collected, as a group commit collects
+// writes: the next row job starts when the previous one has ended. An idle leader therefore delays no read, and the jobs
+// grow with the load. A request with a query is not collected, because it may need no disk, or may read for a long time.
+// See journal/batched-reads.md.
 
-// Prefetch starts the reads that an open batch still needs.
-func (s *Sequencer) Prefetch(batch *Batch) {
-	jobs := jobBuilder{sequencer: s, batch: batch}
-	for i := range batch.requests {
-		if r := &batch.requests[i]; r.state.isReading() && !s.Hints.requestHints(r) {
-			jobs.addRequest(r)
-		}
-	}
-	jobs.startJob()
-}
+const (
+	// readsPerJob is how many reads a worker makes in series. A request with that many has a job of its own.
+	readsPerJob = 8
+	// maxCollectionDelay is how long a row job delays the next one, however long it runs.
+	maxCollectionDelay = 500 * time.Microsecond
+)
 
-// IsReading reports whether a worker or a replica has unfinished reads of the batch.
-func (b *Batch) IsReading() bool { return b.jobCount > 0 || b.hintWaitCount > 0 }
-
-// jobBuilder divides the reads of one batch between workers.
-type jobBuilder struct {
-	sequencer *Sequencer
-	batch     *Batch
+// readJob lists the requests that one worker reads for.
+type readJob struct {
 	requests  []*prefetchedRequest
 	readCount int
 }
 
-func (b *jobBuilder) addRequest(r *prefetchedRequest) {
-	readCount := b.sequencer.planQuery(r) + r.countUnreadKeys()
-	if readCount == 0 && !r.needsRecord {
+func (j *readJob) addRequest(r *prefetchedRequest, readCount int) {
+	j.requests = append(j.requests, r)
+	j.readCount += readCount
+	r.batch.workerWaitCount++
+}
+
+// rowCollector holds the requests that need only rows and records.
+type rowCollector struct {
+	next readJob
+	// startedCount numbers the row jobs. Unless it is full, next starts at dueAt, or when the last of them ends.
+	startedCount uint64
+	dueAt        host.Time
+}
+
+// Prefetch assigns the reads that an open batch still needs to replicas and jobs. Call AdvanceReads after it.
+func (s *Sequencer) Prefetch(batch *Batch) {
+	var queries readJob
+	for i := range batch.requests {
+		if r := &batch.requests[i]; r.state.isReading() && !s.Hints.requestHints(r) {
+			s.assignJob(r, &queries)
+		}
+	}
+	s.startJob(&queries, nil)
+}
+
+// prefetchRequest assigns the reads of one request to a job.
+func (s *Sequencer) prefetchRequest(r *prefetchedRequest) {
+	var queries readJob
+	s.assignJob(r, &queries)
+	s.startJob(&queries, nil)
+}
+
+// AdvanceReads starts the job of the collected rows if it is due.
+func (s *Sequencer) AdvanceReads(now host.Time) (deadline host.Time) {
+	switch {
+	case len(s.rows.next.requests) == 0:
+	case now < s.rows.dueAt:
+		return s.rows.dueAt
+	default:
+		s.startRowJob()
+	}
+	return math.MaxInt64
+}
+
+// IsReading reports whether a worker or a replica has unfinished reads of the batch.
+func (b *Batch) IsReading() bool { return b.workerWaitCount > 0 || b.hintWaitCount > 0 }
+
+// assignJob adds r to queries, to the collected rows, or to a job of its own. It starts a job that is full.
+func (s *Sequencer) assignJob(r *prefetchedRequest, queries *readJob) {
+	switch readCount := s.planQuery(r) + r.countUnreadKeys(); {
+	case readCount == 0 && !r.needsRecord:
 		r.finishReading()
-		return
-	}
-	// A request that may be slow shares its job with no other.
-	if readCount >= readsPerJob {
-		b.startJob()
-	}
-	b.requests = append(b.requests, r)
-	b.readCount += readCount
-	if b.readCount >= readsPerJob {
-		b.startJob()
+	case readCount >= readsPerJob:
+		var job readJob
+		job.addRequest(r, readCount)
+		s.startJob(&job, nil)
+	case r.query != nil:
+		queries.addRequest(r, readCount)
+		if queries.readCount >= readsPerJob {
+			s.startJob(queries, nil)
+		}
+	default:
+		s.rows.next.addRequest(r, max(readCount, 1))
+		if s.rows.next.readCount >= storeread.RowsPerJob {
+			s.startRowJob()
+		}
 	}
 }
 
-func (b *jobBuilder) startJob() {
-	s, batch, requests := b.sequencer, b.batch, b.requests
+func (s *Sequencer) startRowJob() {
+	c := &s.rows
+	c.startedCount++
+	c.dueAt = s.host.Now() + maxCollectionDelay
+	number := c.startedCount
+	s.startJob(&c.next, func() {
+		if number == c.startedCount {
+			c.dueAt = 0
+		}
+	})
+}
+
+// startJob gives the requests of job to a worker, and empties job. onEnd may be nil.
+func (s *Sequencer) startJob(job *readJob, onEnd func()) {
+	requests := job.requests
 	if len(requests) == 0 {
 		return
 	}
-	b.requests = nil
-	b.readCount = 0
-	batch.jobCount++
+	*job = readJob{}
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
 		unixMillis: s.PassedMillis, detectDiskRead: s.ReadLoad.DetectDiskRead,
 	}
 	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.runJob(requests) }, func() {
-		batch.jobCount--
 		s.ReadLoad.addSample(reader.keyCount, reader.keyDuration)
 		for _, r := range requests {
+			r.batch.workerWaitCount--
 			r.finishReading()
+		}
+		if onEnd != nil {
+			onEnd()
 		}
 	})
 }
@@ -88,104 +147,4 @@ func (s *Sequencer) planQuery(r *prefetchedRequest) (readCount int) {
 		r.needsAwaitedTables = s.mayBeBelowMinimum(r) && !s.staysInOverlay(r.Position)
 	}
 	return 1
-}
-
-// prefetcher runs one job outside the state machine, so it holds only immutable or concurrent state.
-type prefetcher struct {
-	host          host.Host
-	store         storage.Store
-	awaitedTables *awaitedTableReader
-	isSpilled     bool
-	unixMillis    int64
-	// detectDiskRead is ReadLoad.DetectDiskRead.
-	detectDiskRead func(work func()) bool
-	// The job has spent keyDuration on reading keyCount keys. That is 0 if it has not read from the disk.
-	keyCount    int
-	keyDuration time.Duration
-}
-
-func (p *prefetcher) runJob(requests []*prefetchedRequest) (err error) {
-	if p.detectDiskRead == nil {
-		return p.readAll(requests)
-	}
-	mayHaveReadDisk := p.detectDiskRead(func() { err = p.readAll(requests) })
-	if !mayHaveReadDisk {
-		p.keyDuration = 0
-	}
-	return err
-}
-
-func (p *prefetcher) readAll(requests []*prefetchedRequest) error {
-	for _, r := range requests {
-		if err := p.read(r); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// read looks up a position before any row, so that the rows include a merged write that it finds.
-func (p *prefetcher) read(r *prefetchedRequest) error {
-	if r.Consistency == api.AtSnapshot {
-		result, err := storeread.ReadSnapshot(p.store, r.keys[0].Table, r.Request, p.unixMillis)
-		r.snapshotResult = &result
-		return err
-	}
-	if r.query != nil && r.namesPosition() {
-		if err := p.readPosition(r); err != nil {
-			return err
-		}
-	}
-	if r.Kind == api.KindRange && r.keys[0].Table != 0 {
-		return p.readRange(r)
-	}
-	keyCount, start := r.countUnreadKeys(), p.host.Now()
-	err := readPoints(p.store, r, storedvalue.ReadOptions{Spilled: p.isSpilled})
-	if keyCount > 0 {
-		p.keyCount += keyCount
-		p.keyDuration += p.host.Now() - start
-	}
-	if err == nil && r.query != nil {
-		err = errors.Join(p.readTombstones(r), p.readReportedIDs(r))
-	}
-	return err
-}
-
-func (p *prefetcher) readRange(r *prefetchedRequest) (err error) {
-	r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{
-		Table: r.keys[0].Table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.isSpilled,
-		StopBytes: r.ReplyByteLimit, SpareCount: r.rangeLimit - forward.GetRowLimit(r.Request),
-		MaxStepCount: forward.GetMaxStepCount(r.Request),
-	})
-	if errors.Is(err, storage.ErrStepLimit) {
-		r.requiredByteLimit = forward.FindStepByteLimit(r.Request)
-		return nil
-	}
-	stored := api.Response{Rows: r.rows[:min(len(r.rows), max(r.Limit, 0))], Next: r.next}
-	r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &stored)
-	if r.requiredByteLimit > 0 {
-		r.rows = nil
-	}
-	return err
-}
-
-func (p *prefetcher) readPosition(r *prefetchedRequest) error {
-	aborted, err := p.store.ListAborted(r.Position.Index, r.Position.Index)
-	if err != nil {
-		return err
-	}
-	r.isAborted = len(aborted) > 0
-	r.mergedIndex, err = p.store.GetMergedIndex(r.Position)
-	if err == nil && r.needsAwaitedTables {
-		index := cmp.Or(r.mergedIndex, r.Position.Index)
-		r.awaitedTables, r.refusal, err = p.awaitedTables.readTables(p.host.Now(), r.User, index)
-	}
-	return err
-}
-
-// prefetchRequest starts the reads of one request.
-func (s *Sequencer) prefetchRequest(r *prefetchedRequest) {
-	jobs := jobBuilder{sequencer: s, batch: r.batch}
-	jobs.addRequest(r)
-	jobs.startJob()
 }

@@ -188,22 +188,32 @@ func (r *prefetchedRequest) setValue(key *evaluate.Key, value storedvalue.Value)
 	}
 }
 
-// readPoints reads the record and the keys that r still needs. source has only Spilled or MemoryOnly set. With the
-// latter, whatever memory does not serve remains unread.
-func readPoints(store storage.Store, r *prefetchedRequest, source storedvalue.ReadOptions) error {
-	if r.needsRecord {
-		record, err := store.GetRequest(storage.RequestQuery{
-			Key: r.key, LegacyKey: r.ID, Fingerprint: r.Fingerprint, MemoryOnly: source.MemoryOnly,
-		})
-		if err == nil {
-			err = readLostRows(store, r, source)
-		}
-		if err == nil {
-			r.record = record
-			r.needsRecord = false
-		} else if !errors.Is(err, storage.ErrNotInMemory) {
-			return err
-		}
+// readRecord reads the record and the lost rows, if r still needs them. source has only Spilled or MemoryOnly set. With
+// the latter, they remain unread unless memory serves them all.
+func readRecord(store storage.Store, r *prefetchedRequest, source storedvalue.ReadOptions) error {
+	if !r.needsRecord {
+		return nil
+	}
+	record, err := store.GetRequest(storage.RequestQuery{
+		Key: r.key, LegacyKey: r.ID, Fingerprint: r.Fingerprint, MemoryOnly: source.MemoryOnly,
+	})
+	if err == nil {
+		err = readLostRows(store, r, source)
+	}
+	if errors.Is(err, storage.ErrNotInMemory) {
+		return nil
+	}
+	if err == nil {
+		r.record = record
+		r.needsRecord = false
+	}
+	return err
+}
+
+// readFromMemory reads the record and then the keys of r. Whatever memory does not serve remains unread.
+func readFromMemory(store storage.Store, r *prefetchedRequest) error {
+	if err := readRecord(store, r, storedvalue.ReadOptions{MemoryOnly: true}); err != nil {
+		return err
 	}
 	for i := range r.keys {
 		key := &r.keys[i]
@@ -211,9 +221,8 @@ func readPoints(store storage.Store, r *prefetchedRequest, source storedvalue.Re
 			continue
 		}
 		name, options := r.describeRead(i)
-		options.Spilled = source.Spilled
-		options.MemoryOnly = source.MemoryOnly
-		isLimited := source.MemoryOnly && r.Kind == api.KindGet
+		options.MemoryOnly = true
+		isLimited := r.Kind == api.KindGet
 		if isLimited {
 			options.MaxValueBytes = min(cmp.Or(options.MaxValueBytes, maxPreparedValueBytes), maxPreparedValueBytes)
 		}

@@ -17,7 +17,7 @@ func TestReadThatFinishesAfterAbandonLogsNothing(t *testing.T) {
 	require.False(t, batch.IsSequenced(0))
 
 	batch.Abandon()
-	f.host.RunPending()
+	f.finishReads()
 	f.sequencer.SequenceReady(f.host.Time, f.queue, new(1))
 	require.Len(t, f.entries, 1, "only the epoch's first entry")
 	require.Empty(t, f.responses)

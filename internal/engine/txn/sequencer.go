@@ -119,6 +119,7 @@ type Sequencer struct {
 	applyMarks deque.Deque[applyMark]
 	spill      spill
 	snapshots  snapshotQueue
+	rows       rowCollector
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time

@@ -81,8 +81,15 @@ func (f *fixture) open(request api.Request, prepared *Batch) *Batch {
 	if batch.hintWaitCount > 0 {
 		f.answerQuery(f.hints)
 	}
-	f.host.RunPending()
+	f.finishReads()
 	return batch
+}
+
+// finishReads runs the jobs that have started, and then that of the collected rows.
+func (f *fixture) finishReads() {
+	f.host.RunPending()
+	f.sequencer.AdvanceReads(f.host.Time)
+	f.host.RunPending()
 }
 
 func (f *fixture) sequence(batch *Batch) {

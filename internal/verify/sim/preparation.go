@@ -43,6 +43,16 @@ func (o observedStore) Get(table api.TableID, key []byte, options storedvalue.Re
 	return o.Store.Get(table, key, options)
 }
 
+// GetRows takes as long as its slowest read, because the reads overlap.
+func (o observedStore) GetRows(reads []storage.RowRead) error {
+	var delay time.Duration
+	for i := range reads {
+		delay = max(delay, o.node.readDelays[string(reads[i].Key)])
+	}
+	o.node.process.readDelay += delay
+	return o.Store.GetRows(reads)
+}
+
 func (o observedStore) GetRequest(query storage.RequestQuery) (storage.RequestRecord, error) {
 	if query.MemoryOnly && !o.drawIsInMemory() {
 		return storage.RequestRecord{}, storage.ErrNotInMemory

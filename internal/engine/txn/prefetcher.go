@@ -1,0 +1,148 @@
+package txn
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/storeread"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// prefetcher runs one job outside the state machine, so it holds only immutable or concurrent state.
+type prefetcher struct {
+	host          host.Host
+	store         storage.Store
+	awaitedTables *awaitedTableReader
+	isSpilled     bool
+	unixMillis    int64
+	// detectDiskRead is ReadLoad.DetectDiskRead.
+	detectDiskRead func(work func()) bool
+	// The job has spent keyDuration on reading keyCount keys. That is 0 if it has not read from the disk.
+	keyCount    int
+	keyDuration time.Duration
+}
+
+func (p *prefetcher) runJob(requests []*prefetchedRequest) (err error) {
+	if p.detectDiskRead == nil {
+		return p.readAll(requests)
+	}
+	mayHaveReadDisk := p.detectDiskRead(func() { err = p.readAll(requests) })
+	if !mayHaveReadDisk {
+		p.keyDuration = 0
+	}
+	return err
+}
+
+// readAll has three phases, so that the rows of all requests form one batch. Each request still makes its own reads in
+// this order: position, record, rows, tombstones. The store only advances, so the rows include a merged write that the
+// position's lookup has found.
+func (p *prefetcher) readAll(requests []*prefetchedRequest) error {
+	for _, r := range requests {
+		if err := p.readBeforeRows(r); err != nil {
+			return err
+		}
+	}
+	if err := p.readRows(requests); err != nil {
+		return err
+	}
+	for _, r := range requests {
+		if r.query == nil {
+			continue
+		}
+		if err := errors.Join(p.readTombstones(r), p.readReportedIDs(r)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *prefetcher) readBeforeRows(r *prefetchedRequest) error {
+	if r.Consistency == api.AtSnapshot {
+		result, err := storeread.ReadSnapshot(p.store, r.keys[0].Table, r.Request, p.unixMillis)
+		r.snapshotResult = &result
+		return err
+	}
+	if r.query != nil && r.namesPosition() {
+		if err := p.readPosition(r); err != nil {
+			return err
+		}
+	}
+	if r.Kind == api.KindRange && r.keys[0].Table != 0 {
+		return p.readRange(r)
+	}
+	return readRecord(p.store, r, storedvalue.ReadOptions{Spilled: p.isSpilled})
+}
+
+// readRows reads the keys that requests still need, with one call of the store.
+func (p *prefetcher) readRows(requests []*prefetchedRequest) error {
+	reads := make([]storage.RowRead, 0, len(requests))
+	for r, offset := range iterateUnreadKeys(requests) {
+		name, options := r.describeRead(offset)
+		options.Spilled = p.isSpilled
+		reads = append(reads, storage.RowRead{Table: r.keys[offset].Table, Key: name, Options: options})
+	}
+	if len(reads) == 0 {
+		return nil
+	}
+	start := p.host.Now()
+	if err := p.store.GetRows(reads); err != nil {
+		return err
+	}
+	p.keyCount, p.keyDuration = len(reads), p.host.Now()-start
+	for r, offset := range iterateUnreadKeys(requests) {
+		r.setValue(&r.keys[offset], reads[0].Value)
+		reads = reads[1:]
+	}
+	return nil
+}
+
+// iterateUnreadKeys yields a request and an offset in its keys.
+func iterateUnreadKeys(requests []*prefetchedRequest) iter.Seq2[*prefetchedRequest, int] {
+	return func(yield func(*prefetchedRequest, int) bool) {
+		for _, r := range requests {
+			for offset := range r.keys {
+				if r.keys[offset].NeedsValue && !yield(r, offset) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p *prefetcher) readRange(r *prefetchedRequest) (err error) {
+	r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{
+		Table: r.keys[0].Table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.isSpilled,
+		StopBytes: r.ReplyByteLimit, SpareCount: r.rangeLimit - forward.GetRowLimit(r.Request),
+		MaxStepCount: forward.GetMaxStepCount(r.Request),
+	})
+	if errors.Is(err, storage.ErrStepLimit) {
+		r.requiredByteLimit = forward.FindStepByteLimit(r.Request)
+		return nil
+	}
+	stored := api.Response{Rows: r.rows[:min(len(r.rows), max(r.Limit, 0))], Next: r.next}
+	r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &stored)
+	if r.requiredByteLimit > 0 {
+		r.rows = nil
+	}
+	return err
+}
+
+func (p *prefetcher) readPosition(r *prefetchedRequest) error {
+	aborted, err := p.store.ListAborted(r.Position.Index, r.Position.Index)
+	if err != nil {
+		return err
+	}
+	r.isAborted = len(aborted) > 0
+	r.mergedIndex, err = p.store.GetMergedIndex(r.Position)
+	if err == nil && r.needsAwaitedTables {
+		index := cmp.Or(r.mergedIndex, r.Position.Index)
+		r.awaitedTables, r.refusal, err = p.awaitedTables.readTables(p.host.Now(), r.User, index)
+	}
+	return err
+}
