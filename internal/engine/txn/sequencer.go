@@ -39,8 +39,8 @@ type Appender interface {
 //     follows from the catalog alone, lays out the entry, and makes the reads that memory serves.
 //  2. OpenBatch registers the batch. From then on the overlay keeps every write that the batch's reads may miss, which
 //     is why this stage precedes the slow reads. If the overlay has already dropped one, the preparation is repeated.
-//  3. Prefetch (prefetch.go, hints.go) has workers or replicas make the remaining reads. Their results may be outdated
-//     by the time they are used, and stage 5 corrects that.
+//  3. Prefetch (prefetch.go, hints.go) has workers or replicas make the remaining reads, in batches. Their results may
+//     be outdated by the time they are used, and stage 5 corrects that.
 //  4. Admit (queue.go) restores the order of each session, because reads finish in any order. Other sessions overtake.
 //  5. sequenceOnce handles one request without interruption, and that moment is its position in the serial order. It
 //     lays the overlay over the prefetched rows, and answers a read or logs a write.
