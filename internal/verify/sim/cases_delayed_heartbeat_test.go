@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -100,4 +101,32 @@ func TestAnswersToDelayedHeartbeatsMoveNoClusterTime(t *testing.T) {
 	deliver()
 	s.dropMessages(fromLeader)
 	s.assertCorrectTimeFor(time.Second)
+}
+
+// The leader takes the age of a reading that agrees best with its own clock, which is the least if that clock is behind.
+func TestTTLDoesNotStartEarlyWithASlowLeaderClockAndDelayedMessages(t *testing.T) {
+	for _, members := range []topology{threeNodes, twoNodesAlone} {
+		for _, wallError := range []time.Duration{-60 * time.Millisecond, -time.Hour} {
+			for _, direction := range []string{"heartbeats", "answers"} {
+				t.Run(fmt.Sprint(members, " ", wallError, " ", direction), func(t *testing.T) {
+					s := newScenario(t, members)
+					leader := s.findNode("a1")
+					leader.setWallError(wallError)
+					senders := api.NodeSet(0).With(leader.index)
+					if direction == "answers" {
+						senders = ^senders
+					}
+					s.network.addFault(&linkFault{matches: matchOneWay(senders, ^senders), delay: 120 * time.Millisecond})
+					for i := range 10 {
+						write := s.startCall("a1", newWrite("majority", newExpiringPut(fmt.Sprint(i), "1", 10)))
+						s.requireSuccess(write)
+						row := s.requireSuccess(s.startCall("a1", newGet("bookings", fmt.Sprint(i))))
+						start := time.UnixMilli(row.ExpiresAt).Add(-10 * time.Second)
+						require.WithinRange(t, start, wallOrigin.Add(write.invokedAt-time.Millisecond),
+							wallOrigin.Add(write.completedAt))
+					}
+				})
+			}
+		}
+	}
 }
