@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -33,6 +34,10 @@ const (
 	mirrorPenalty = 10 * time.Second
 	// maxMirrorSilence is four of an idle gateway's probe intervals.
 	maxMirrorSilence = time.Second
+	// smallMirrorBytes is a size of whole records that a link of 100 kB/s carries within mirrorTimeout. A message with
+	// more takes host.ConnectionBulkReply, because it would delay the replies to the mirror's own clients. See
+	// journal/bugs/f387-mirror-on-slow-links.md.
+	smallMirrorBytes = 16 << 10
 )
 
 // mirrorSelector chooses the mirror.
@@ -98,6 +103,15 @@ func (m *mirrorSelector) selectMirror(now host.Time, streams *streamSet) (select
 	return selected
 }
 
+// getValueLimit returns how many bytes of whole records one message may carry. A late answer may mean that the links
+// are too slow for the values, which would then make every resend late too.
+func (m *mirrorSelector) getValueLimit(now host.Time) int {
+	if now < slices.Max(m.penaltyEnds[:]) {
+		return smallMirrorBytes
+	}
+	return math.MaxInt
+}
+
 // needsMirror reports whether the gateway of s would fail together with the leader, while a second machine could
 // retain its writes. None can while the leader's log alone is safe: the cluster then runs on one data node.
 func (l *leader) needsMirror(s *stream) bool {
@@ -142,14 +156,21 @@ func (l *leader) forwardMirroredWrites(now host.Time, s *stream, batch *forward.
 	}
 	l.mirrors.unansweredSince[mirror.node] = cmp.Or(l.mirrors.unansweredSince[mirror.node], now)
 	replicatedIndex, isLinkScarce := l.findReplicatedIndex(), l.engine.sender.IsLinkScarce()
+	valueBytes, valueLimit := 0, l.mirrors.getValueLimit(now)
 	for i := range writes {
 		// The log needs the same links, and only the log prevents a loss. So a value is sent a second time only if it
 		// is at risk and there is capacity.
-		if isLinkScarce || writes[i].Index <= replicatedIndex {
+		if isLinkScarce || writes[i].Index <= replicatedIndex || valueBytes+len(writes[i].Record) > valueLimit {
 			writes[i].Record = lostwrite.AbridgeRecord(writes[i].Record)
+		} else {
+			valueBytes += len(writes[i].Record)
 		}
 	}
-	l.engine.host.Send(mirror.node, host.ChannelReply, forward.EncodeMirror(&forward.Mirror{
+	connection := host.ChannelReply
+	if valueBytes > smallMirrorBytes {
+		connection = host.ConnectionBulkReply
+	}
+	l.engine.host.Send(mirror.node, connection, forward.EncodeMirror(&forward.Mirror{
 		Stream: batch.Stream, Node: s.node, Sequence: batch.Sequence, Epoch: l.batcher.epoch,
 		SafeIndex: l.grants.GetReleasedIndex(), ReplicatedIndex: replicatedIndex, Writes: writes,
 	}))

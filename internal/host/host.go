@@ -32,11 +32,14 @@ const (
 )
 
 // ChannelRebuild has RebuildConnectionCount connections, because one loss or one window limits a connection's rate. The
-// further ones are the Channel values from ChannelCount up to ConnectionCount, which only Host.Send and the transport
-// see.
+// further ones are the Channel values from ChannelCount up to ConnectionBulkReply, which only Host.Send and the
+// transport see.
 const (
 	RebuildConnectionCount = 4
-	ConnectionCount        = ChannelCount + RebuildConnectionCount - 1
+	// ConnectionBulkReply is a second connection of ChannelReply, for large messages that must not delay the replies.
+	// It needs api.ClusterVersion5.
+	ConnectionBulkReply = ChannelCount + RebuildConnectionCount - 1
+	ConnectionCount     = ConnectionBulkReply + 1
 )
 
 // GetRebuildConnection returns the argument of Host.Send for a connectionIndex below RebuildConnectionCount.
@@ -49,7 +52,10 @@ func GetRebuildConnection(connectionIndex uint64) Channel {
 
 // GetReceivingChannel returns the channel on which messages sent on c are delivered.
 func (c Channel) GetReceivingChannel() Channel {
-	if c >= ChannelCount {
+	switch {
+	case c == ConnectionBulkReply:
+		return ChannelReply
+	case c >= ChannelCount:
 		return ChannelRebuild
 	}
 	return c

@@ -159,7 +159,7 @@ func TestHandshakeRefusals(t *testing.T) {
 		`has "lease=1s"`:                  func(d *dialer) { d.hello.Settings = "lease=1s" },
 		"invalid node ID 1":               func(d *dialer) { d.hello.From.ID = 1 },
 		"invalid node ID 64":              func(d *dialer) { d.hello.From.ID = 64 },
-		"or channel 10":                   func(d *dialer) { d.hello.Channel = host.ConnectionCount },
+		"or channel 11":                   func(d *dialer) { d.hello.Channel = host.ConnectionCount },
 		`certificate is not for node "a"`: func(d *dialer) { d.tls = issue("c") },
 		"valid for b, not c":              func(d *dialer) { d.hello.To = "c" },
 		"unknown certificate authority":   func(d *dialer) { d.tls = foreign },

@@ -35,6 +35,8 @@ It is now the fan-out's own judgement, which checks the sockets' backlog.
 
 I first let the gateway retain a write before the mirror had answered. It then reported a write whose client had got `UNKNOWN`. The mirror still can, as a gateway always could when its client's connection broke.
 
+That judgement misses slow links of the replicas, and comes too late for a link that has just become slow: [F387](f387-mirror-on-slow-links.md).
+
 ## The memory limit
 
 | Option | Verdict |

@@ -49,8 +49,9 @@ type Retention struct {
 	MirroredSequence uint64
 }
 
-// Mirror carries RequestBatch.MirroredWrites from the leader to another node's gateway, on host.ChannelReply. Once that
-// gateway retains them all, it returns the message on host.ChannelRequest, with MirrorRun and without Writes.
+// Mirror carries RequestBatch.MirroredWrites from the leader to another node's gateway, on host.ChannelReply or
+// host.ConnectionBulkReply. Once that gateway retains them all, it returns the message on host.ChannelRequest, with
+// MirrorRun and without Writes.
 type Mirror struct {
 	// Node is where the leader sends the replies of Stream, whose batch Sequence has carried Writes.
 	Stream   StreamID

@@ -38,7 +38,7 @@ func (n *network) sumBacklog(sender *process, receiver *node, channel host.Chann
 			continue
 		}
 		for _, queue := range link.busy {
-			if queue.sender == sender && queue.receiver == receiver.process && queue.channel == channel {
+			if queue.sender == sender && queue.receiver == receiver.process && queue.connection.GetReceivingChannel() == channel {
 				for m := range queue.messages.Iter() {
 					byteCount += len(m.payload)
 				}

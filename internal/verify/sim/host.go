@@ -67,7 +67,7 @@ func (h *machineHost) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 	if channel == host.ChannelReply && isBatch(payload) {
 		s.oracle.observeReplies(h.process, cmp.Or(s.findRouter(channel, payload), receiver), payload)
 	}
-	if (channel == host.ChannelRequest || channel == host.ChannelReply) && forward.IsMirror(payload) {
+	if (channel == host.ChannelRequest || channel.GetReceivingChannel() == host.ChannelReply) && forward.IsMirror(payload) {
 		s.oracle.observeMirror(h.process, channel, payload)
 	}
 	s.network.send(&message{h.process, receiver, channel.GetReceivingChannel(), payload, channel})

@@ -31,7 +31,7 @@ type limitedLink struct {
 
 type connectionQueue struct {
 	sender, receiver *process
-	channel          host.Channel
+	connection       host.Channel
 	messages         deque.Deque[*message]
 	// sentBytes of the first message have arrived.
 	sentBytes int
@@ -69,13 +69,13 @@ func removeLimit(slot **limitedLink) {
 
 func (l *limitedLink) enqueueMessage(m *message) {
 	index := slices.IndexFunc(l.busy, func(queue *connectionQueue) bool {
-		return queue.sender == m.sender && queue.receiver == m.receiver.process && queue.channel == m.channel
+		return queue.sender == m.sender && queue.receiver == m.receiver.process && queue.connection == m.connection
 	})
 	if index >= 0 {
 		l.busy[index].messages.PushBack(m)
 		return
 	}
-	queue := &connectionQueue{sender: m.sender, receiver: m.receiver.process, channel: m.channel}
+	queue := &connectionQueue{sender: m.sender, receiver: m.receiver.process, connection: m.connection}
 	queue.messages.PushBack(m)
 	l.busy = append(l.busy, queue)
 	if len(l.busy) == 1 {
