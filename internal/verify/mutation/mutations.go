@@ -25,6 +25,8 @@ var mutations = []mutation{
 	{"receipt_awaits_mirror_record", "engine/mirror.go", "m.retainer != nil && m.retainer.isRecorded", "m.retainer != nil"},
 	disableCondition("mirror_is_in_current_epoch", "gateway/retention.go", "g.view.State.Epoch != message.Epoch"),
 	disableCondition("silent_mirror_is_replaced", "engine/mirror.go", "now-since >= mirrorTimeout"),
+	disableCondition("late_mirror_limits_values", "engine/mirror.go", "now < slices.Max(m.penaltyEnds[:])"),
+	disableCondition("large_mirror_has_own_connection", "engine/mirror.go", "valueBytes > smallMirrorBytes"),
 	disableCondition("last_data_node_needs_no_mirror", "engine/mirror.go", "l.grants.GetReleasedIndex() < l.grants.SafeIndex"),
 	forceCondition("only_replicated_write_is_omitted", "gateway/retention.go", "write.Index <= replicatedIndex"),
 	forceCondition("only_replicated_write_is_evicted", "gateway/retention.go", "retained.writes.Front().Index <= replicatedIndex"),
