@@ -62,8 +62,8 @@ Nine real processes on four cores, with 1,500 writes/s through a router. The run
 
 ## Costs and limits
 
-- If the log is blocked between all nodes, the first leader could have served reads. Its successors cannot start their epochs, so they serve none until the fault ends.
+- The first version also resigned if the fault affected all nodes, and reads then failed. A [successor check](bugs/f383-resignation-without-a-successor.md) now precedes the resignation.
 - A leader stays while any weak write commits within each 2 s, even if most writes need a majority and fail.
 - A saturated link refuses writes for 2 s in all before the leader resigns, and for up to 15 s in the two cases above.
-- With two data nodes, the other one is no majority, so the leader never resigns for a stall.
+- With two data nodes, the leader resigns only [for the gateways' path](bugs/f384-stall-with-two-nodes.md). A blocked log would stop the other node too.
 - Before `upgrade finalize`, members could not observe the backoff, so the rule is off.

@@ -89,6 +89,8 @@ func (n *Node) dispatchMessage(from, relay api.NodeID, m *message) {
 		n.lease.receiveAnswer(from, m)
 	case kindSuspicion, kindSealReport:
 		n.controller.receiveMemberStatus(from, m)
+	case kindSuccessorQuery, kindSuccessorReply:
+		n.successors.receiveMessage(from, m)
 	case kindPing:
 		n.network.sendDirect(from, message{kind: kindPong, value: m.value})
 	case kindPong:

@@ -44,6 +44,8 @@ const (
 	kindEpochReply                            // epoch, value and flag of the query; body: wall time
 	kindPing                                  // value: send time
 	kindPong                                  // value of the ping
+	kindSuccessorQuery                        // epoch; value: LogReport.SuccessorCheckNodes; from cluster version 5 on
+	kindSuccessorReply                        // epoch of a query whose check the sender passes
 	kindLimit
 )
 

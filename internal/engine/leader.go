@@ -79,6 +79,8 @@ type leader struct {
 	logStall logStall
 	recovery recovery
 	paths    pathCheck
+	// search runs while a stall calls for a successor.
+	search successorSearch
 	// weakReceiptCount grows whenever receipts above the safe index are released to clients.
 	weakReceiptCount uint64
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.

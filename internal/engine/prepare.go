@@ -43,7 +43,7 @@ func newQueuedBatch(decoded *forward.RequestBatch, byteCount int) *queuedBatch {
 
 func (e *Engine) receiveRequests(from api.NodeID, payload []byte) error {
 	if forward.IsPathProbe(payload) {
-		return e.receivePathProbe(from, payload)
+		return e.receivePathProbe(from, host.ChannelRequest, payload)
 	}
 	if forward.IsMirror(payload) {
 		return e.receiveMirrorAnswer(from, payload)
@@ -66,7 +66,7 @@ func (e *Engine) acceptBatch(from api.NodeID, batch *queuedBatch) {
 		e.host.Send(from, host.ChannelReply, forward.EncodeReplies(&reset))
 		return
 	}
-	l.paths.recordBatch(now, from, &batch.RequestBatch)
+	l.paths.recordBatch(now, from, batch)
 	if len(batch.MirroredWrites) > 0 {
 		l.forwardMirroredWrites(now, l.streams.findStream(from, batch.Stream), &batch.RequestBatch)
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/engine/replication"
 	"github.com/tervola/quorate/internal/host"
@@ -34,6 +35,9 @@ func (e *Engine) Receive(from api.NodeID, channel host.Channel, payload []byte) 
 func (e *Engine) hasRoleIn(epoch uint64) bool { return e.sender != nil && epoch == e.view.State.Epoch }
 
 func (e *Engine) receiveReplication(from api.NodeID, payload []byte) error {
+	if forward.IsPathProbe(payload) {
+		return e.receivePathProbe(from, host.ChannelReplication, payload)
+	}
 	message, err := replication.DecodeMessage(payload)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -274,11 +275,11 @@ func TestLeaderStaysWhileNoWriteFails(t *testing.T) {
 	require.Empty(t, leaders)
 }
 
-// Without the backoff there would be an election about every 3 s.
+// Without the backoff there would be an election about every 3 s. The probes pass, so the successors seem to work.
 func TestElectionsBackOffWhileEveryLeaderStalls(t *testing.T) {
 	s := startStallScenario(t, threeNodes, "majority")
 	s.value = "v"
-	s.dropMessages(matchChannels(matchOneWay(^api.NodeSet(0), ^api.NodeSet(0)), host.ChannelReplication))
+	s.dropMessages(func(m *message) bool { return m.channel == host.ChannelReplication && !forward.IsPathProbe(m.payload) })
 	_, leaders := s.observeWrites(time.Minute)
 	require.Len(t, leaders, 4) // After about 3, 6, 16 and 36 s.
 	s.network.removeAllFaults()

@@ -1,0 +1,56 @@
+package control
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// successorCheckLifetime is how many heartbeat intervals a query of a successor check, or its answer, stays valid.
+const successorCheckLifetime = 4
+
+// successorCheck carries the queries and answers of the engine's check of that name. They use the control connections,
+// because a stalled leader may have no others.
+type successorCheck struct {
+	*localNode
+	network *network
+
+	// requestedNodes is the value of the leader's last query, which is valid until requestedUntil.
+	requestedNodes api.NodeSet
+	requestedUntil host.Time
+	queryAt        host.Time
+	// passedUntil holds, on the leader, the end of each node's last positive answer.
+	passedUntil [api.MaxMembers]host.Time
+}
+
+// advance repeats the leader's query.
+func (c *successorCheck) advance() {
+	if nodes := c.logReport.SuccessorCheckNodes; nodes != 0 && c.takeTick(&c.queryAt, c.options.HeartbeatInterval) {
+		c.network.sendToPeers(nodes, message{kind: kindSuccessorQuery, epoch: c.latest.State.Epoch, value: uint64(nodes)})
+	}
+}
+
+func (c *successorCheck) receiveMessage(from api.NodeID, m *message) {
+	validUntil := c.now + successorCheckLifetime*c.options.HeartbeatInterval
+	switch {
+	case c.latest.State == nil || m.epoch != c.latest.State.Epoch:
+	case m.kind == kindSuccessorReply:
+		c.passedUntil[from] = validUntil
+	default:
+		c.requestedNodes, c.requestedUntil = api.NodeSet(m.value), validUntil
+		if c.logReport.PassesSuccessorCheck {
+			c.network.sendDirect(from, message{kind: kindSuccessorReply, epoch: m.epoch})
+		}
+	}
+}
+
+func (c *successorCheck) fillView(view *metadata.View) {
+	if c.now < c.requestedUntil {
+		view.SuccessorCheckNodes = c.requestedNodes
+	}
+	for node := range c.logReport.SuccessorCheckNodes.All() {
+		if c.now < c.passedUntil[node] {
+			view.CheckedSuccessors = view.CheckedSuccessors.With(node)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+func matchDistinctNodes(m *message) bool { return m.sender.node != m.receiver }
+
+// F383: no successor could do better, and one that cannot start its epoch would stop the reads too.
+func TestLeaderStaysWhileEveryNodeHasItsFault(t *testing.T) {
+	for name, newMatcher := range map[string]func() func(*message) bool{
+		"log":      func() func(*message) bool { return matchChannels(matchDistinctNodes, host.ChannelReplication) },
+		"requests": func() func(*message) bool { return matchChannels(matchDistinctNodes, host.ChannelRequest) },
+		"replies":  func() func(*message) bool { return matchChannels(matchDistinctNodes, host.ChannelReply) },
+		"large messages": func() func(*message) bool {
+			return matchLarge(matchChannels(matchDistinctNodes, host.ChannelReplication), packetBytes)
+		},
+		"large TCP packet": func() func(*message) bool {
+			return matchBehindLarge(matchChannels(matchDistinctNodes, dataChannels...), packetBytes)
+		},
+	} {
+		for _, members := range []topology{threeNodes, threeByThree} {
+			t.Run(fmt.Sprint(name, "/", members), func(t *testing.T) {
+				s := startStallScenario(t, members, "majority")
+				s.commitWrite("majority", newPut("sailings", "k", "1"))
+				heal := s.dropMessages(newMatcher())
+				_, leaders := s.observeWrites(7 * time.Second)
+				require.Empty(t, leaders)
+				s.requireSuccess(s.startCall("a1", newGet("sailings", "k")))
+
+				heal()
+				_, leaders = s.observeWrites(3 * time.Second)
+				require.Empty(t, leaders, "an election after the end of the fault")
+				s.commitWrite("majority", newPut("sailings", "k", "2"))
+			})
+		}
+	}
+}
+
+// The election alone would choose a2, which could not start its epoch.
+func TestStalledLeaderNamesASuccessorThatReachesAMajority(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		s := startStallScenario(t, topology{1, 5, false}, "majority")
+		s.confineLog("a1")
+		s.confineLog("a2")
+		require.NotContains(t, []string{"a1", "a2"}, s.requireOneReplacement(maxStallGap))
+	})
+}
+
+// F382: a small request of a2 does not show that large packets pass.
+func TestSmallRequestsDoNotHideTheLossOfLargePackets(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		s := startStallScenario(t, threeNodes, "majority")
+		for i := range 6 {
+			s.schedule(time.Duration(i)*time.Second, func() { s.startCall("a2", newGet("sailings", "k")) })
+		}
+		sideFaults["large inbound TCP packet"](s, newNodeSet(s.findLeader()))
+		require.NotEqual(t, "a1", s.requireOneReplacement(maxStallGap))
+	})
+}
+
+// F384: the one gateway that fails is no majority, but neither is the leader's own.
+func TestLeaderOfTwoRunningNodesIsReplacedIfRequestsDoNotReachIt(t *testing.T) {
+	for name, members := range map[string]topology{"two data nodes": {2, 1, true}, "one of three is down": threeNodes} {
+		for _, fault := range []string{"requests", "replies"} {
+			t.Run(name+"/"+fault, func(t *testing.T) {
+				forEachSeed(t, func(t *testing.T) {
+					s := startStallScenario(t, members, "majority")
+					if members == threeNodes {
+						s.killNodes("a2")
+					}
+					sideFaults[fault](s, newNodeSet(s.findLeader()))
+					require.Equal(t, s.gateway, s.requireOneReplacement(maxStallGap))
+					s.requireSuccess(s.startCall("a1", newWrite("majority", newPut("sailings", "k", "1"))))
+				})
+			})
+		}
+	}
+}
+
+func TestLeaderOfTwoNodesStaysIfRequestsFailInBothDirections(t *testing.T) {
+	s := startStallScenario(t, topology{2, 1, true}, "majority")
+	newChannelFault(selectBothWays, host.ChannelRequest)(s, newNodeSet(s.findLeader()))
+	_, leaders := s.observeWrites(8 * time.Second)
+	require.Empty(t, leaders)
+}
