@@ -62,7 +62,7 @@ Nine real processes on four cores, with 1,500 writes/s through a router. The run
 
 ## Costs and limits
 
-- The first version also resigned if the fault affected all nodes, and reads then failed. A [successor check](bugs/f383-resignation-without-a-successor.md) now precedes the resignation.
+- The first version also resigned if the fault affected all nodes, and reads then failed. A [successor check](bugs/f383-resignation-without-a-successor.md) now precedes the resignation. On slow links it also [tests the rate](bugs/f385-resignation-on-shared-limit.md).
 - A leader stays while any weak write commits within each 2 s, even if most writes need a majority and fail.
 - A saturated link refuses writes for 2 s in all before the leader resigns, and for up to 15 s in the two cases above.
 - With two data nodes, the leader resigns only [for the gateways' path](bugs/f384-stall-with-two-nodes.md). A blocked log would stop the other node too.

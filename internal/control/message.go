@@ -44,7 +44,7 @@ const (
 	kindEpochReply                            // epoch, value and flag of the query; body: wall time
 	kindPing                                  // value: send time
 	kindPong                                  // value of the ping
-	kindSuccessorQuery                        // epoch; value: LogReport.SuccessorCheckNodes; from cluster version 5 on
+	kindSuccessorQuery                        // epoch; value: SuccessorQuery.Nodes; body: SuccessorQuery.LogRate; from cluster version 5 on
 	kindSuccessorReply                        // epoch of a query whose check the sender passes
 	kindLimit
 )
@@ -81,6 +81,7 @@ type message struct {
 	hold      metadata.Hold
 	slowNodes api.NodeSet
 	awaited   api.NodeSet
+	logRate   uint64
 }
 
 // findStamp returns the received stamp of node, or the zero Stamp.
@@ -157,6 +158,10 @@ func (m *message) decodeBody() error {
 	case m.kind == kindAwaited:
 		reader := wire.NewReader(m.body)
 		m.awaited = api.NodeSet(reader.Uint())
+		return reader.Err()
+	case m.kind == kindSuccessorQuery:
+		reader := wire.NewReader(m.body)
+		m.logRate = reader.Uint()
 		return reader.Err()
 	case m.kind == kindProposal:
 		m.proposal = &metadata.Proposal{}

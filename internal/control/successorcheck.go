@@ -15,18 +15,21 @@ type successorCheck struct {
 	*localNode
 	network *network
 
-	// requestedNodes is the value of the leader's last query, which is valid until requestedUntil.
-	requestedNodes api.NodeSet
-	requestedUntil host.Time
-	queryAt        host.Time
+	// received is the leader's last query, which is valid until receivedUntil.
+	received      metadata.SuccessorQuery
+	receivedUntil host.Time
+	queryAt       host.Time
 	// passedUntil holds, on the leader, the end of each node's last positive answer.
 	passedUntil [api.MaxMembers]host.Time
 }
 
 // advance repeats the leader's query.
 func (c *successorCheck) advance() {
-	if nodes := c.logReport.SuccessorCheckNodes; nodes != 0 && c.takeTick(&c.queryAt, c.options.HeartbeatInterval) {
-		c.network.sendToPeers(nodes, message{kind: kindSuccessorQuery, epoch: c.latest.State.Epoch, value: uint64(nodes)})
+	if query := c.logReport.SuccessorQuery; query.Nodes != 0 && c.takeTick(&c.queryAt, c.options.HeartbeatInterval) {
+		c.network.sendToPeers(query.Nodes, message{
+			kind: kindSuccessorQuery, epoch: c.latest.State.Epoch, value: uint64(query.Nodes),
+			body: appendUints(nil, query.LogRate),
+		})
 	}
 }
 
@@ -37,7 +40,7 @@ func (c *successorCheck) receiveMessage(from api.NodeID, m *message) {
 	case m.kind == kindSuccessorReply:
 		c.passedUntil[from] = validUntil
 	default:
-		c.requestedNodes, c.requestedUntil = api.NodeSet(m.value), validUntil
+		c.received, c.receivedUntil = metadata.SuccessorQuery{Nodes: api.NodeSet(m.value), LogRate: m.logRate}, validUntil
 		if c.logReport.PassesSuccessorCheck {
 			c.network.sendDirect(from, message{kind: kindSuccessorReply, epoch: m.epoch})
 		}
@@ -45,10 +48,10 @@ func (c *successorCheck) receiveMessage(from api.NodeID, m *message) {
 }
 
 func (c *successorCheck) fillView(view *metadata.View) {
-	if c.now < c.requestedUntil {
-		view.SuccessorCheckNodes = c.requestedNodes
+	if c.now < c.receivedUntil {
+		view.SuccessorQuery = c.received
 	}
-	for node := range c.logReport.SuccessorCheckNodes.All() {
+	for node := range c.logReport.SuccessorQuery.Nodes.All() {
 		if c.now < c.passedUntil[node] {
 			view.CheckedSuccessors = view.CheckedSuccessors.With(node)
 		}

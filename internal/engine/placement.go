@@ -170,7 +170,7 @@ func (e *Engine) reportReplicas(report *metadata.LogReport) {
 		report.LaggingNodes = 0
 		report.UnsettledNodes = ^api.NodeSet(0)
 		report.FasterStores = 0
-		report.SuccessorCheckNodes = 0
+		report.SuccessorQuery = metadata.SuccessorQuery{}
 		return
 	}
 	replicas := e.leader.replicas
@@ -179,5 +179,5 @@ func (e *Engine) reportReplicas(report *metadata.LogReport) {
 	report.LaggingNodes = replicas.GetNodes() &^ replicas.GetLive()
 	report.UnsettledNodes = replicas.GetUnsettled()
 	report.FasterStores = e.leader.placement.fasterStores
-	report.SuccessorCheckNodes = e.leader.search.nodes
+	report.SuccessorQuery = e.leader.search.query
 }

@@ -15,7 +15,7 @@ With the requests' connections blocked between all nodes, there were three elect
 | **The leader asks for probes when it is about to resign** | Chosen. It costs nothing otherwise, and added 0.1 to 0.2 s to the gap |
 
 **Fix.** The leader asks on the control connections. Each replica sends a probe of 10 kB to the others, on the log's and on the gateways' connections, and answers once a majority has returned both. The leader resigns only for such a node.
-This tests that messages pass, not how fast, so it cannot hand over between equal links as the probes of [F136](f136-needless-handover.md) did.
+The check can only prevent a resignation, so it cannot cause the handovers of [F136](f136-needless-handover.md). [F385](f385-resignation-on-shared-limit.md) added a rate to it.
 
 The first version held an election right after the fault had ended: the probes passed before the leader had heard from all gateways again. So once the check has failed for 2 s, the stall must outlast a pass by 2 s.
 

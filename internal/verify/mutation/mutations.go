@@ -374,6 +374,7 @@ var mutations = []mutation{
 	{"stall_discounts_replies", "engine/stall.go", "|| hasMoreReplies", "|| (false && hasMoreReplies)"},
 	{"stall_names_affected_node", "engine/stall.go", "candidates != followers", "false"},
 	{"stall_needs_checked_successor", "engine/stall.go", "view.CheckedSuccessors & followers", "followers"},
+	{"successor_carries_the_log", "engine/stall.go", "uint64(l.logStall.peakAppendRate)", "0"},
 	{"stall_outlasts_shared_fault", "engine/stall.go", "s.resignAt = now + stallTimeout", ""},
 	{"small_requests_replace_no_probe", "engine/pathcheck.go", "batch.bytes >= pathProbeBytes", "len(batch.Requests) > 0"},
 	{"stalled_node_avoids_leading", "engine/stall.go", "e.unfitUntil = now + stalledUnfitDuration", ""},

@@ -90,3 +90,29 @@ func TestLeaderOfTwoNodesStaysIfRequestsFailInBothDirections(t *testing.T) {
 	_, leaders := s.observeWrites(8 * time.Second)
 	require.Empty(t, leaders)
 }
+
+// F385: writes fail, but every successor would have links that are as slow, or slower.
+func TestLeaderStaysIfNoSuccessorCarriesTheLog(t *testing.T) {
+	for name, injectFault := range map[string]func(*loadScenario){
+		"slow replicas' links": func(s *loadScenario) {
+			for _, n := range s.listReplicas() {
+				s.network.limitBandwidth(n, 0.8*writeRate)
+			}
+		},
+		"equal links": func(s *loadScenario) {
+			for _, n := range s.listMembers((*node).isDataNode) {
+				s.network.limitUplink(n, 0.9*writeRate)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, func(t *testing.T) {
+				s := startSaturationScenario(t, threeByThree, "majority")
+				injectFault(s)
+				_, leaders := s.observeWrites(20 * time.Second)
+				require.Empty(t, leaders)
+				require.Less(t, s.countSuccesses(), len(s.calls)*9/10)
+			})
+		})
+	}
+}
