@@ -377,7 +377,7 @@ var mutations = []mutation{
 	{"successor_carries_the_log", "engine/stall.go", "uint64(l.logStall.peakAppendRate)", "0"},
 	{"stall_outlasts_shared_fault", "engine/stall.go", "s.resignAt = now + stallTimeout", ""},
 	{"small_requests_replace_no_probe", "engine/pathcheck.go", "batch.bytes >= pathProbeBytes", "len(batch.Requests) > 0"},
-	{"stalled_node_avoids_leading", "engine/stall.go", "e.unfitUntil = now + stalledUnfitDuration", ""},
+	{"stalled_node_avoids_leading", "engine/stall.go", "l.engine.unfitUntil = now + stalledUnfitDuration", ""},
 	{"path_probe_is_large", "engine/pathcheck.go", "PaddingBytes: pathProbeBytes", "PaddingBytes: 0"},
 	disableCondition("stalled_node_ranks_last", "metadata/candidate.go", "s.Stalled"),
 	{"grant_needs_gain", "engine/commit/waitqueue.go", " - t.ConfirmationDelay", ""},
