@@ -113,6 +113,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
 	l.tracker.LogDecision = l.batcher.appendDecision
+	l.tracker.NeedsMirror = needsMirrorForClient
 	l.tracker.Telemetry = config.Telemetry
 	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor,
 		config.Options.MaxOverlayBytes)
@@ -344,6 +345,7 @@ func (l *leader) runPeriodicChecks(now host.Time) {
 		e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: e.view.State.Epoch, MarkCaughtUp: &command})
 	}
 	l.proposeSentScopes(now)
+	l.tracker.MirrorDelay = l.estimateMirrorDelay()
 	l.checkOutage(now)
 	l.handOverIfStalled(now)
 }

@@ -65,6 +65,9 @@ type Tracker struct {
 	Leader api.NodeID
 	// ConfirmationDelay is how long a write under a table grant waits before it is logged. The leader sets it.
 	ConfirmationDelay time.Duration
+	// MirrorDelay is how long its receipt then waits if NeedsMirror, which may be nil, holds for its client.
+	MirrorDelay time.Duration
+	NeedsMirror func(Client) bool
 	// LogDecision makes a frame decide the writes at indexes, and returns an index in that frame.
 	LogDecision func(indexes []uint64) uint64
 	// Telemetry may be nil.
@@ -181,6 +184,9 @@ func (t *Tracker) AddWrite(
 		l.stepInForce = s.forcedStep
 	}
 	l.lastIndex = write.Index
+	if t.NeedsMirror == nil || !t.NeedsMirror(write.Caller.Client) {
+		l.unmirroredIndex = write.Index
+	}
 	l.grantThreshold = grantThreshold
 	l.waiting.PushBack(write)
 	write.isWrite = true

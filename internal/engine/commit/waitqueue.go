@@ -25,6 +25,8 @@ type waitQueue struct {
 	lastIndex   uint64
 	stepInForce int
 	usedAt      host.Time
+	// unmirroredIndex is that of the newest write whose receipt needs no mirror.
+	unmirroredIndex uint64
 	// The writes up to examinedIndex need no suspension for this wait queue's sake any more.
 	examinedIndex uint64
 
@@ -72,9 +74,12 @@ func (l *waitQueue) updateSteps(now host.Time, t *Tracker) (metIndex uint64) {
 				state.delayedIndex = min(ruleIndex, l.lastIndex)
 				state.delayedAt = now
 			}
-			// A grant saves the wait for the safe index, but adds the wait for a confirmation of the epoch. A grant
-			// without a net gain would only expose its tables to a fence.
+			// A grant saves the wait for the safe index, but adds the wait for a confirmation of the epoch, and for
+			// a mirror. A grant without a net gain would only expose its tables to a fence.
 			gain := now - state.delayedAt - t.ConfirmationDelay
+			if l.unmirroredIndex <= safeIndex {
+				gain -= t.MirrorDelay
+			}
 			isDelayed := state.delayedIndex > safeIndex && gain > l.grantThreshold
 			if i <= l.stepInForce && (isDelayed || (l.grantThreshold == 0 && l.waiting.Len() > 0)) {
 				t.grants.request(now, definition, l)

@@ -79,6 +79,9 @@ func (e *pathEstimator) getRoundTrip(node api.NodeID) time.Duration { return e.p
 
 func (e *pathEstimator) getBase(node api.NodeID) time.Duration { return e.paths[node].base }
 
+// GetBaseRoundTrip returns the round trip to a replica without any queue, or 0 if it has not been measured.
+func (s *Sender) GetBaseRoundTrip(node api.NodeID) time.Duration { return s.estimator.getBase(node) }
+
 func (e *pathEstimator) getQueueDelay(node api.NodeID) time.Duration {
 	return e.getRoundTrip(node) - e.getBase(node)
 }

@@ -380,6 +380,7 @@ var mutations = []mutation{
 	{"stalled_node_avoids_leading", "engine/stall.go", "l.engine.unfitUntil = now + stalledUnfitDuration", ""},
 	{"path_probe_is_large", "engine/pathcheck.go", "PaddingBytes: pathProbeBytes", "PaddingBytes: 0"},
 	disableCondition("stalled_node_ranks_last", "metadata/candidate.go", "s.Stalled"),
+	{"grant_counts_mirror", "engine/commit/waitqueue.go", "gain -= t.MirrorDelay", ""},
 	{"grant_needs_gain", "engine/commit/waitqueue.go", " - t.ConfirmationDelay", ""},
 
 	// Membership.

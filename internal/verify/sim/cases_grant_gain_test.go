@@ -108,3 +108,26 @@ func (s *scenario) waitForLaterEpoch(previous uint64) uint64 {
 	s.requireCondition(func() bool { return s.state.Epoch > previous && s.findLeader() != nil })
 	return s.state.Epoch
 }
+
+// F386: a receipt of the leader's own gateway waits for a mirror, which is as distant as the majority.
+func TestWeakScopeTakesNoGrantIfTheMirrorIsDistant(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		config := newScenarioConfig(topology{3, 1, true}, func(options *engine.Options) { options.TrustClocks = true })
+		config.groupDelay = groupRoundTrip / 2
+		s := startScenario(t, config)
+		s.runFor(time.Second)
+		require.Less(t, s.measureMedianLatency("async"), groupRoundTrip*3/2)
+		require.False(t, s.hasTableGrant())
+
+		// Another node's gateway needs no mirror, so it saves one of two round trips.
+		s.requireSuccess(s.startCall("b1", newWrite("async", newPut("bookings", "k", "1"))))
+		s.requireCondition(s.hasTableGrant)
+		s.requireCondition(func() bool { return !s.hasTableGrant() })
+
+		for _, n := range s.getNodes("b1,c1") {
+			n.setStalled(true, host.QueueLog)
+		}
+		require.Less(t, s.measureMedianLatency("async"), groupRoundTrip*3/2)
+		require.True(t, s.hasTableGrant())
+	})
+}

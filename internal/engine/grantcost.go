@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -30,4 +31,21 @@ func (m *confirmationMeter) update(now, confirmedAt host.Time) time.Duration {
 		m.slowest[0] = max(m.slowest[0], now-confirmedAt)
 	}
 	return max(m.slowest[0], m.slowest[1])
+}
+
+// estimateMirrorDelay returns the shortest round trip to a possible mirror. It omits queues, which are mostly those of
+// the log's connection: a mirror does not use that one.
+func (l *leader) estimateMirrorDelay() (delay time.Duration) {
+	for _, node := range l.mirrors.candidates {
+		if roundTrip := l.engine.sender.GetBaseRoundTrip(node); roundTrip > 0 && (delay == 0 || roundTrip < delay) {
+			delay = roundTrip
+		}
+	}
+	return delay
+}
+
+// needsMirrorForClient is commit.Tracker.NeedsMirror.
+func needsMirrorForClient(client commit.Client) bool {
+	s, isStream := client.(*stream)
+	return isStream && s.reply.Retention.NeedsMirror
 }
