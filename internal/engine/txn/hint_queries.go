@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -25,8 +26,10 @@ const (
 	hintDelayWindow = 32
 	// hintProbeInterval is the period at which an overdue replica gets a read for which no request waits.
 	hintProbeInterval = 50 * time.Millisecond
-	// The leader reads one request in unhintedPeriod itself, which shows it whether it still needs hints.
-	unhintedPeriod = 64
+	// The leader reads the last unhintedCount of every unhintedPeriod requests itself, which shows it whether it still
+	// needs hints. They are consecutive, so that they form jobs as they would without hints: a single row costs
+	// several times as much.
+	unhintedCount, unhintedPeriod = storeread.RowsPerJob, 64 * storeread.RowsPerJob
 )
 
 // hintQueries tracks the reads that replicas make. The zero value asks none.
@@ -109,9 +112,10 @@ func (s *HintSource) requestHints(r *prefetchedRequest) bool {
 			q.addReads(r, hintWait{replica: replica, startedAt: now})
 		}
 	}
+	isSample := q.requestCount%unhintedPeriod >= unhintedPeriod-unhintedCount
 	q.requestCount++
 	replica := selectReplica(q.replicas&^q.overdue, key.Hash)
-	if replica == api.NoNode || q.requestCount%unhintedPeriod == 0 {
+	if replica == api.NoNode || isSample {
 		return false
 	}
 	q.addReads(r, hintWait{request: r, replica: replica, startedAt: now})

@@ -156,7 +156,7 @@ func TestOnlyAReplicaThatIsSlowerThanTheOthersStaysOverdue(t *testing.T) {
 }
 
 func TestKeysAreSpreadOverTheReplicasThatAnswer(t *testing.T) {
-	const keyCount = 5 * unhintedPeriod
+	const keyCount = unhintedPeriod
 	f := newFixture(t)
 	f.sequencer.Hints.SetReplicas(0b1110)
 	f.applyAll()
@@ -188,7 +188,7 @@ func TestKeysAreSpreadOverTheReplicasThatAnswer(t *testing.T) {
 	require.InEpsilon(t, keyCount/3, thirdReadCount, 0.3)
 	after, thirdReadCount := readKeys(false)
 	require.Equal(t, 1, thirdReadCount, "a probe")
-	require.Len(t, after, keyCount-keyCount/unhintedPeriod)
+	require.Len(t, after, keyCount-unhintedCount)
 	require.Subset(t, after, before)
 	readKeys(true)
 	_, thirdReadCount = readKeys(true)

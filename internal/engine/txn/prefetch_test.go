@@ -127,3 +127,19 @@ func TestEachKeyOfAJobGetsItsOwnRow(t *testing.T) {
 	}
 	require.Equal(t, []string{"2", "3", "", "1", "1"}, values)
 }
+
+// Single rows would overstate the load that the leader has without hints, so the hints would never end.
+func TestSampleDuringHintsFormsAFullJob(t *testing.T) {
+	f := newFixture(t)
+	f.enableHints()
+	store := f.recordReads()
+	for batch := range unhintedPeriod / storeread.RowsPerJob {
+		var requests []api.Request
+		for i := range storeread.RowsPerJob {
+			requests = append(requests, newGet(fmt.Sprint(batch, "/", i)))
+		}
+		f.startReads(requests...)
+		f.host.RunPending()
+	}
+	require.Equal(t, []string{"16 rows"}, store.calls)
+}
