@@ -178,12 +178,19 @@ func isUnresolved(pending *pendingWrite) bool {
 func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 	write := s.findAttempt(r)
 	conflict, cancellation := s.outcomes.firstConflicts[r.key], s.outcomes.cancellations[r.key]
+	var finalityError *api.Error
+	if r.record.Cancelled || r.record.Conflict != nil {
+		finalityError = s.tracker.CheckOutcomeIsFinal(r.record.Index)
+	}
 	response := s.findCommitted(r)
 	switch {
 	case response != nil:
 	case isUnresolved(write):
 		response = &api.Response{Outcome: api.OutcomePending, Version: write.Version}
-	case (r.record.Cancelled || r.record.Conflict != nil) && s.tracker.CheckOutcomeIsFinal(r.record.Index) != nil:
+	case r.record.Cancelled && finalityError != nil:
+		// An earlier leader may have answered "cancelled", which no other state may follow.
+		response = &api.Response{Error: finalityError}
+	case r.record.Conflict != nil && finalityError != nil:
 		response = &api.Response{Outcome: api.OutcomePending}
 	case (r.record.Cancelled || hasCommitted(cancellation)) && !s.hasAmbiguousCancellation(r):
 		response = &api.Response{Outcome: api.OutcomeCancelled}

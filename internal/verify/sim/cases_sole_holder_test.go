@@ -181,6 +181,21 @@ func TestConflictOnOneOfTwoNodesAwaitsAStoredStamp(t *testing.T) {
 	require.Equal(t, api.OutcomeConflict, s.requireSuccess(s.startCall("a1", outcome)).Outcome)
 }
 
+// F392: the successor cannot tell that its predecessor has answered the cancellation, and said "pending".
+func TestOutcomeOfACancelledIDIsNotPendingAfterAFailoverToOneOfTwoNodes(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	id := api.RequestID{1}
+	cancellation := s.requireSuccess(s.startCall("b1", api.Request{Kind: api.KindCancel, ID: id}))
+	require.Equal(t, api.OutcomeCancelled, cancellation.Outcome)
+	s.runFor(100 * time.Millisecond)
+	s.killNodes("a1")
+	s.waitForElection(2)
+	outcome := api.Request{Kind: api.KindOutcome, ID: id}
+	s.requireErrorText(api.CodeUnknown, "ask again", s.startCall("b1", outcome))
+	s.runFor(500 * time.Millisecond)
+	require.Equal(t, api.OutcomeCancelled, s.requireSuccess(s.startCall("b1", outcome)).Outcome)
+}
+
 // All members restart at the moment of the reply, so the image is refuted by what their disks hold.
 func TestImageFromBeforeAnAnsweredOutcomeIsRejected(t *testing.T) {
 	insert := newPut("bookings", "k", "2")
