@@ -1,0 +1,8 @@
+# F378: the simulator counted a disk without its orphan log as intact
+
+**Found by** seed 377188 at commit 52c293b4: "b1 rejected an intact disk".
+
+**Cause.** It is an error of the injector. A repair had left b1 an orphan log of the current epoch. The injector deleted it while that epoch had no table grant, so no start needed the file, and the disk kept counting as intact.
+The epoch then got a table grant, and b1 crashed before its next stamp. That stamp still named the file, so the node was right to reject its disk.
+
+**Fix.** The injector marks such a disk as one that may be rejected, if the epoch has not ended. It records no loss of an incarnation, so the oracle excuses no lost write for it.
