@@ -307,6 +307,7 @@ var mutations = []mutation{
 	{"final_error_spares_listed_write", "engine/txn/final_errors.go", "return isUnused ||", "return (false && isUnused) ||"},
 	disableCondition("overload_logs_no_cancellation", "engine/txn/final_errors.go", "isShed(r, writeScope, cause) || !s.admitsCancellation()"),
 	disableCondition("backlog_logs_no_cancellation", "engine/txn/final_errors.go", "writeScope.Monitor.IsBacklogged"),
+	{"cancellation_has_a_cause", "engine/txn/identity.go", "case record.Cancelled:", "case record.Cancelled || (r.Origin != 0 && r.key[0] == 7):"},
 	disableCondition("abort_is_provisional", "engine/commit/abort.go", "transaction.Caller.NeedsFinalError"),
 	disableCondition("cancellation_executes_nothing", "engine/txn/write.go", "r.CancelsID"),
 	forceCondition("abort_awaits_cancellation", "gateway/finalerrors.go", "err.CoversAllAttempts()"),

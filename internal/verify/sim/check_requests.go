@@ -135,7 +135,9 @@ func (o *serialOrder) checkCancellation(c *call) {
 	if !slices.ContainsFunc(o.calls, func(other *call) bool {
 		// The final requests know an ID only by its key.
 		isOfID := c.hasSameID(other) || c.Request.ID == other.Request.DeriveKey()
-		return isOfID && (other.Request.Kind == api.KindCancel || o.mayHaveCancelledID(other))
+		// A write whose only attempt has found the ID cancelled, as c may have, is no cause of that.
+		hasFoundCancellation := other.isCompleted() && other.isCancelled() && other.Request.Tag == other.firstTag
+		return isOfID && (other.Request.Kind == api.KindCancel || (o.mayHaveCancelledID(other) && !hasFoundCancellation))
 	}) {
 		o.fail(CheckerFinalOutcome, "%v, but its user has not cancelled that ID, and no write with it has failed", c)
 	}
