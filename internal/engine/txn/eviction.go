@@ -11,6 +11,9 @@ const (
 	evictionDelay = 10 * time.Millisecond
 	// Nothing is kept for them while the overlay has more than one part in delayedEvictionShare of its budget.
 	delayedEvictionShare = 2
+	// maxEvictionCount writes take about half a millisecond. A slow read makes the overlay keep up to seconds of writes,
+	// and evicting those in one pass would delay every client.
+	maxEvictionCount = 2048
 )
 
 type applyMark struct {
@@ -34,6 +37,10 @@ func (s *Sequencer) SetApplied(now host.Time, appliedIndex uint64) (visibleIndex
 	if s.spill.index == 0 && s.overlayBytes.GetTotal() <= s.overlayBytes.Limit/delayedEvictionShare {
 		appliedIndex = min(appliedIndex, delayedIndex)
 		storedIndex = min(storedIndex, delayedIndex)
+	}
+	if writes := &s.overlay.writes; s.spill.index == 0 && writes.Len() > maxEvictionCount {
+		lastIndex := writes.At(maxEvictionCount - 1).Index
+		appliedIndex, storedIndex = min(appliedIndex, lastIndex), min(storedIndex, lastIndex)
 	}
 	s.evictedIndex = max(s.evictedIndex, storedIndex)
 	s.overlay.evict(appliedIndex, storedIndex)
