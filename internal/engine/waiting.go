@@ -42,7 +42,7 @@ func (s *stream) removeBatch(offset int) {
 	case batch.opened == nil:
 	case !batch.opened.IsReleased(): // Workers and the queue may still refer to its requests.
 		batch.opened.Abandon()
-	case !batch.opened.IsReading():
+	case batch.opened.CanRecycle():
 		batch.opened.Recycle()
 		batch.Recycle()
 	}

@@ -46,6 +46,8 @@ type Batch struct {
 	// workerWaitCount requests are in jobs, which may not have started, and hintWaitCount await hints.
 	workerWaitCount, hintWaitCount int
 	isReleased                     bool
+	// hasSplitJob says that a worker may still read the requests, although none waits for it.
+	hasSplitJob bool
 	// isExpiry says that the requests are the Expirer's. They take no hints, because they read whole rows.
 	isExpiry bool
 }
@@ -58,6 +60,9 @@ var (
 	keyPool     slicepool.Pool[evaluate.Key]
 	hashPool    slicepool.Pool[uint64]
 )
+
+// CanRecycle reports whether no worker refers to the requests of a released batch.
+func (b *Batch) CanRecycle() bool { return !b.IsReading() && !b.hasSplitJob }
 
 // Recycle lets later batches reuse the memory of b, whose requests have all been sequenced and none abandoned. So
 // sequencing must keep no pointer to a prefetchedRequest, an api.Request or an api.Operation.

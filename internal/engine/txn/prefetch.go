@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"math"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -10,7 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// This file divides reads into jobs, and prefetcher.go runs a job.
+// This file divides reads into jobs, prefetcher.go runs a job, and shared_jobs.go splits a slow one.
 //
 // Most of the CPU time of a disk read goes to putting a thread to sleep and waking it, and the rows of one job share that
 // cost. A request batch has only a few cold rows, so the rows of all streams are collected, as a group commit collects
@@ -53,26 +52,27 @@ func (s *Sequencer) Prefetch(batch *Batch) {
 			s.assignJob(r, &queries)
 		}
 	}
-	s.startJob(&queries, nil)
+	s.startJob(&queries, func() {})
 }
 
 // prefetchRequest assigns the reads of one request to a job.
 func (s *Sequencer) prefetchRequest(r *prefetchedRequest) {
 	var queries readJob
 	s.assignJob(r, &queries)
-	s.startJob(&queries, nil)
+	s.startJob(&queries, func() {})
 }
 
-// AdvanceReads starts the job of the collected rows if it is due.
+// AdvanceReads starts the job of the collected rows if it is due, and splits the overdue jobs.
 func (s *Sequencer) AdvanceReads(now host.Time) (deadline host.Time) {
+	deadline = s.splitOverdueJobs(now)
 	switch {
 	case len(s.rows.next.requests) == 0:
 	case now < s.rows.dueAt:
-		return s.rows.dueAt
+		return min(deadline, s.rows.dueAt)
 	default:
 		s.startRowJob()
 	}
-	return math.MaxInt64
+	return deadline
 }
 
 // IsReading reports whether a worker or a replica has unfinished reads of the batch.
@@ -86,11 +86,11 @@ func (s *Sequencer) assignJob(r *prefetchedRequest, queries *readJob) {
 	case readCount >= readsPerJob:
 		var job readJob
 		job.addRequest(r, readCount)
-		s.startJob(&job, nil)
+		s.startJob(&job, func() {})
 	case r.query != nil:
 		queries.addRequest(r, readCount)
 		if queries.readCount >= readsPerJob {
-			s.startJob(queries, nil)
+			s.startJob(queries, func() {})
 		}
 	default:
 		s.rows.next.addRequest(r, max(readCount, 1))
@@ -112,27 +112,37 @@ func (s *Sequencer) startRowJob() {
 	})
 }
 
-// startJob gives the requests of job to a worker, and empties job. onEnd may be nil.
+// startJob gives the requests of job to a worker, and empties job.
 func (s *Sequencer) startJob(job *readJob, onEnd func()) {
 	requests := job.requests
-	if len(requests) == 0 {
-		return
-	}
 	*job = readJob{}
+	switch {
+	case len(requests) > 1:
+		s.startSharedJob(requests, onEnd)
+	case len(requests) == 1:
+		s.runReads(requests, func() {
+			requests[0].leaveJob()
+			onEnd()
+		})
+	}
+}
+
+// runReads has a worker read into requests, and then calls done.
+func (s *Sequencer) runReads(requests []*prefetchedRequest, done func()) {
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
 		unixMillis: s.PassedMillis, detectDiskRead: s.ReadLoad.DetectDiskRead,
 	}
 	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.runJob(requests) }, func() {
 		s.ReadLoad.addSample(reader.keyCount, reader.keyDuration)
-		for _, r := range requests {
-			r.batch.workerWaitCount--
-			r.finishReading()
-		}
-		if onEnd != nil {
-			onEnd()
-		}
+		done()
 	})
+}
+
+// leaveJob undoes readJob.addRequest, once the request's reads are complete.
+func (r *prefetchedRequest) leaveJob() {
+	r.batch.workerWaitCount--
+	r.finishReading()
 }
 
 // planQuery returns the cost of r.query, in point reads.

@@ -120,6 +120,7 @@ type Sequencer struct {
 	spill      spill
 	snapshots  snapshotQueue
 	rows       rowCollector
+	sharedJobs sharedJobs
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time

@@ -276,6 +276,7 @@ var mutations = []mutation{
 	disableCondition("slow_read_leaves_windows", "engine/streams.go", "batch.AcceptsWaiting"),
 	forceCondition("slow_read_blocks_session", "gateway/waiting.go", "c.session.wait.callCount == 0"),
 	forceCondition("slow_read_returns_credit", "gateway/waiting.go", "now-max(w.progressAt, w.retiredAt) < tickInterval"),
+	{"slow_job_is_split", "engine/txn/shared_jobs.go", "minSplitDelay + splitDelayFactor*j.meanDuration", "time.Hour"},
 	{"slow_read_leaves_pipeline_share", "gateway/pipelinewindow.go", "w.size/(w.waitingSessionCount+1)", "0"},
 	forceCondition("sequenced_request_is_not_refused", "engine/streams.go", "!batch.opened.IsSequenced(offset)"),
 	disableCondition("deferral_discards_session", "engine/txn/sequencer.go", "deferrals.isBlocked(request.Session)"),

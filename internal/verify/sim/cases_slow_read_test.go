@@ -143,6 +143,20 @@ func TestLargeWritesBehindSlowReadDelayNoSmallCall(t *testing.T) {
 	s.requireIsolation()
 }
 
+// The cold rows of all connections share a job.
+func TestSlowReadDelaysNoOtherRequestOfItsJob(t *testing.T) {
+	s := newSlowReadScenario(t, newScenarioConfig(threeNodes))
+	s.commitWrite("ALL CLUSTER ON visible", newPut("bookings", "counter", "5"), newPut("bookings", slowKey, "7"))
+	s.runFor(100 * time.Millisecond)
+	s.submitNeighbor(new(gateway.Session), newGet("bookings", "k"))
+	s.submitSlow(newGet("bookings", slowKey))
+	s.submitNeighbor(new(gateway.Session), newWrite("majority", newIncrement("bookings", "counter")))
+	s.requireIsolation()
+	require.Equal(t, 1, s.eventCounts["read_job_split"])
+	require.Equal(t, []int64{6}, s.neighborCalls[1].Response.Receipt.Results)
+	require.Equal(t, "7", string(s.slowCalls[0].Response.Value))
+}
+
 // The writes of one batch have different stages.
 func TestOnlyTheSlowRequestHasWaitedInPrefetch(t *testing.T) {
 	s := newSlowReadScenario(t, newScenarioConfig(threeNodes))
