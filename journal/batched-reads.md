@@ -88,3 +88,50 @@ Seven rounds of the result, beside the best alternative:
 
 Direct reads would save about 5 µs of a miss, or 0.15 cores at 30,000 misses a second. But they never fill the page cache, so after a restart, data that fits in
 memory would stay on the disk. That is the worse trade.
+
+## Forming batches in the engine
+
+A prefetch job had up to 8 reads of one request batch, and a hint job had 3. Both made them in series. Now each job calls `Store.GetRows` once, with up to
+about 16 rows; 64 would save 3 µs more, and triple the wait. A job first reads every position and record, then the rows, and then the tombstones,
+so each request keeps its order.
+
+A request batch has only two or three cold rows. So the leader collects the rows of all streams while a row job runs, and starts the next job when that ends,
+when 16 are collected, or after 0.5 ms. An idle leader waits for nothing. A request that memory serves reaches no worker, as before. Ranges, `AWAIT`, and reads with
+`AFTER` or `AT` are not collected. The price is that a stuck row delays the others of its job.
+
+Three nodes ran with `value_log`, 4 million rows (1.8 GB of store) and 700 to 750 MiB each, so at least 80% of these reads missed the page cache.
+**They shared four saturated cores with the generators and with other programs,** so the CPU per row means more than the latencies do.
+A temporary build measured the thread's CPU time inside `GetRows`, which omits the scheduler's work on other threads, and selected the variants.
+Commas separate alternating runs of 12 s.
+
+| 15,000 writes/s with uniform keys; about 5,500 cold rows/s | Rows per job | CPU per row, µs | Writes' p50, ms | p99, ms |
+|---|---|---|---|---|
+| In series, as before | 3.0, 2.4, 2.8 | 58, 48, 55 | 9.9, 6.0, 8.0 | 51, 28, 37 |
+| One `GetRows` for each request batch | 3.4, 2.8, 2.6 | 42, 47, 42 | 10.0, 7.7, 6.6 | 36, 36, 28 |
+| **Collected** | 4.1, 3.6, 5.1, 4.2 | 33, 35, 40, 40 | 6.3, 5.2, 9.7, 6.7 | 24, 28, 39, 26 |
+| Hints, forced | 6.1, 5.9, 6.1 | 41, 39, 41 | 8.6, 6.5, 8.4 | 42, 28, 33 |
+
+| 3,000 writes/s, and 30,000 uniform `GET`s/s in groups of 8 | Rows per job | CPU per row, µs | `GET`s/s served, thousands | Their p50, ms | Leader's cores |
+|---|---|---|---|---|---|
+| In series | 6.3, 6.4, 6.4 | 46, 41, 44 | 10, 13, 12 | Seconds | 1.7, 1.7, 1.8 |
+| One `GetRows` for each request batch | 12, 11, 11 | 27, 25, 25 | 26, 30, 30 | 2,045, 6.8, 8.3 | 1.8, 2.0, 1.9 |
+| **Collected** | 14, 14, 14, 15 | 26, 25, 25, 30 | 30, 30, 30, 25 | 8.3, 16, 6.6, 2,276 | -, 1.9, 1.9, 2.0 |
+| Hints, forced | 13, 14, 13 | 25, 29, 27 | 30, 30, 30 | 12, 33, 16 | 1.1, 1.2, 1.2 |
+
+- **At the main job's rate of cold reads, a row costs 25 to 30 µs and one page.** At a sixth of that rate the jobs are small, and it costs 33 to 40.
+- Collecting gained about 7 µs at the low rate, and nothing measurable where the request batches were large already.
+- In a profile at the high rate, `ReadBatch` took 75% of `GetRows`, the search for the block 6%, the checksum and copy 6%, and the record index 3%.
+
+**Batching broke the estimate of the read load.** During hints, the leader read one request in 64 itself. Such a job had one row and took 0.66 to 0.88 ms,
+against 0.15 to 0.21 ms per row in the jobs that it stood for, so hints would not have ended. The sample is now 16 consecutive requests in 1,024.
+It then took 0.17 to 0.28 ms per row, against 0.10 to 0.31 without hints.
+
+## Can the hints be deleted?
+
+Not on this evidence. The leader's own reads cost about 0.75 cores more than asking for hints at 30,000 a second, and the cluster as a whole 0.3 less.
+But the leader fell behind in one of four runs on these cores, and no run with hints did. Its jobs kept three to nine workers busy, mostly waiting for a core,
+so the default limit of two would have turned hints on. At 5,500 rows/s, the default left them off.
+
+Hints also remain the only relief for a store without the value log, and for rows too small for it. On a quiet machine, 30,000 rows/s in jobs of 0.4 ms
+would occupy less than one worker; that is an estimate. Delete them once the value log is the default, and a run on separate machines at the full rate
+shows no `read_hints_requested` event.
