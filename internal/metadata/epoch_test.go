@@ -116,6 +116,27 @@ func TestCase7And11FenceWaitsForEveryGrant(t *testing.T) {
 	require.Equal(t, []Loss{{Epoch: 1, AfterIndex: 12, Tables: []api.TableID{2}}}, s.Losses)
 }
 
+func TestLiftFromBeforeADeclareLostIsIgnored(t *testing.T) {
+	s := newServingState(t, newAsyncGrant())
+	runFailover(t, s, newReports(s, ^setA1, 10))
+	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s))))
+	require.NoError(t, s.declareLost("a1", true))
+	require.ErrorIs(t, s.liftFence(&LiftFence{FenceEpoch: 1, Basis: &LiftBasis{}}), errIgnored)
+	require.NoError(t, s.liftFence(&LiftFence{FenceEpoch: 1, Basis: &LiftBasis{Lost: setA1}}))
+}
+
+// Every node reports, so the grant is covered. But a1 may have lost a commit decision that only it had stored.
+func TestUncertainReportOfASoleHolderFencesItsTables(t *testing.T) {
+	grant := Grant{Rule: scope.NewRule("ANY 1 (a)", groupA, 1), Eligible: groupA, Tables: []api.TableID{1}}
+	for isUncertain, expectedFenceCount := range map[bool]int{false: 0, true: 1} {
+		s := newServingState(t, grant)
+		reports := newReports(s, AllNodes, 10)
+		reports[0].Uncertain = isUncertain
+		runFailover(t, s, reports)
+		require.Len(t, s.Fences, expectedFenceCount)
+	}
+}
+
 func TestWipedNodeIsAwaitedUntilDeclaredLost(t *testing.T) {
 	for _, grant := range []Grant{newAsyncGrant(), newGroupGrant()} {
 		s := newServingState(t, grant)

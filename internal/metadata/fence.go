@@ -269,7 +269,7 @@ func (p *Predecessor) observeSuccessor(successor *JoinRequest, lastEpoch uint64)
 // updateFences fences the table grants that need it, and fits every fence to the history.
 func (s *State) updateFences(coverage Coverage) {
 	for _, grant := range s.Grants {
-		if grant.IsLogGrant() || (!grant.needsFence(coverage) && !s.needsMergeAfterRestart(&grant, coverage)) {
+		if grant.IsLogGrant() || !grant.needsFence(coverage) {
 			continue
 		}
 		if s.FindFence(grant.Epoch) == nil {

@@ -70,12 +70,6 @@ func (g *Grant) mayRestOnRollback(coverage Coverage) bool {
 	return uncertain != 0 && g.isMetWithAny(g.Eligible&^coverage.Accounted, uncertain, max(coverage.RollbackLimit, 1))
 }
 
-// needsMergeAfterRestart reports whether a table grant needs a fence although its nodes have reported. After their
-// rollback only replicas hold their last committed writes, and a write in the history may have lost its decision.
-func (s *State) needsMergeAfterRestart(grant *Grant, coverage Coverage) bool {
-	return grant.mayRestOnRollback(coverage)
-}
-
 // newListedLoss returns a record whose list the gateways of epoch complete.
 func (s *State) newListedLoss(epoch, afterIndex uint64, tables []api.TableID) Loss {
 	return Loss{

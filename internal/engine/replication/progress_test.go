@@ -89,3 +89,15 @@ func TestCheckpointIsNeededOnlyIfNoNodeRetainsTheNextEntry(t *testing.T) {
 	f.receiveConfirm(b2, firstSession, trimmed)
 	require.True(t, f.requestDirective(c3, base-1).NeedsCheckpoint)
 }
+
+// The leader does not stream a trimmed entry even if its tail still has it, and without new frames it measures no lag.
+func TestLiveReplicaThatLacksATrimmedEntryIsRedirected(t *testing.T) {
+	f := newLeaderFixture(t, Options{})
+	received := f.log.Last.Index
+	f.log.Base.Index = received + 1
+	f.appendFrame()
+	for node := range allReplicas.Without(c3).All() {
+		f.confirmIndex(node, f.log.Last.Index)
+	}
+	require.NotEqual(t, a1, f.requestDirective(c3, received).Source)
+}

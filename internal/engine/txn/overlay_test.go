@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -36,4 +37,16 @@ func TestLookupVisitsAbortedWritesOnce(t *testing.T) {
 	var dependencies dependencySet
 	o.find(hash, 1, key, &dependencies)
 	require.Equal(t, dependencySet{lastRecord, &first.Transaction}, dependencies)
+}
+
+// A suspended write is released only once its copy is applied, so a later write to its key can be evicted first.
+func TestEvictedWriteDoesNotUncoverAnOlderOneOfItsKey(t *testing.T) {
+	f := newFixture(t)
+	overlay := &f.sequencer.overlay
+	f.write(newOperation(api.OpPut, "k", "older"))
+	link := &overlay.findByIndex(f.GetLastIndex()).links[0]
+	f.write(newOperation(api.OpPut, "k", "newer"))
+	require.NotNil(t, overlay.find(link.hash, link.write.Table, link.write.Key, nil))
+	overlay.remove(overlay.findByIndex(f.GetLastIndex()))
+	require.Nil(t, overlay.find(link.hash, link.write.Table, link.write.Key, nil))
 }

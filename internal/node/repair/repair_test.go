@@ -34,3 +34,14 @@ func TestFilesOutliveTheFenceIfTheStampIsAheadOfTheLog(t *testing.T) {
 		require.Equal(t, isReleased, IsReleased(plan.Unmerged, view), "stamped index %d", stampedIndex)
 	}
 }
+
+// The second run follows a gap, and proves no commit up to its base. So it can neither be kept nor be merged.
+func TestRunBehindAGapIsSaved(t *testing.T) {
+	applied := api.Position{Epoch: 3, Index: 10}
+	selection := selectRun(&Findings{Applied: applied, Log: storage.LogInspection{Runs: []storage.LogRun{
+		{EpochEnds: []api.Position{applied}},
+		{Base: api.Position{Epoch: 3, Index: 12}, EpochEnds: []api.Position{{Epoch: 3, Index: 14}}, CommitIndex: 10},
+	}}})
+	require.Equal(t, 0, selection.KeptRun)
+	require.Equal(t, []int{1}, selection.DetachedRuns)
+}

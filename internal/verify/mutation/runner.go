@@ -148,7 +148,7 @@ func runDirectedTests(ctx context.Context, overlayPath string) (failed []string,
 	output, err := runGo(ctx, "test", "-exec", memoryLimiter, "-overlay", overlayPath, "-vet=off", "-skip", "Seed",
 		"-parallel", "4", "./internal/verify/sim", "./internal/control", "./internal/metadata",
 		"./internal/engine", "./internal/engine/commit", "./internal/engine/merge", "./internal/engine/replication",
-		"./internal/engine/txn/...")
+		"./internal/engine/txn/...", "./internal/gateway", "./internal/node/repair")
 	for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 		failed = append(failed, string(match[1]))
 		err = nil

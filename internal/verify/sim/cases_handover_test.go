@@ -31,6 +31,7 @@ func startWithStaleGroupGrant(t *testing.T) (s *scenario, heal func()) {
 
 func TestAutomaticHandoverFencesNoTable(t *testing.T) {
 	s, heal := startWithStaleGroupGrant(t)
+	require.Zero(t, s.eventCounts["automatic_handover"])
 	heal()
 	s.waitForLeader(2)
 	s.requireLeader(2, "b,c")

@@ -106,7 +106,14 @@ func TestOldImageThatIsWipedBeforeItJoinsLeadsToALossRecord(t *testing.T) {
 
 // No failover is possible until the recent image has started, so its report would cover the grant.
 func TestOldImageBeforeTheFailoverLeadsToALossRecord(t *testing.T) {
-	s := newScenario(t, topology{1, 3, false})
+	t.Run("with a mirror", func(t *testing.T) { newScenario(t, threeNodes).runOldImageBeforeTheFailover() })
+	// A mirror's report reveals the loss by itself. Without one, only the evidence against the image does.
+	t.Run("without a mirror", func(t *testing.T) {
+		newScenarioWithoutMirrors(t, threeNodes).runOldImageBeforeTheFailover()
+	})
+}
+
+func (s *scenario) runOldImageBeforeTheFailover() {
 	holder := s.findNode("a1")
 	oldImage := s.takeImage(holder)
 	s.commitWrite("", newPut("bookings", "k", "1"))
@@ -116,7 +123,7 @@ func TestOldImageBeforeTheFailoverLeadsToALossRecord(t *testing.T) {
 	holder.rollBackDisk(oldImage)
 	holder.start()
 	s.requireCondition(func() bool { return s.eventCounts["disk_rejected"] > 0 })
-	require.True(t, s.restoreImage(holder, recentImage))
+	require.True(s.t, s.restoreImage(holder, recentImage))
 	s.startNodes("a1,a3")
 	s.requireCondition(func() bool { return len(s.state.Losses) > 0 })
 	s.requireLossAfter(kept)
