@@ -2,11 +2,13 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -164,4 +166,20 @@ func TestMembersAreReplacedOneAtATime(t *testing.T) {
 	require.Equal(t, "a1,a3,b2,b3", c.state.FormatNodes(c.state.GetTopology().GetNodes()))
 	require.EqualValues(t, 1, c.getNode("b2").view.Incarnation)
 	require.EqualValues(t, 1, c.state.Epoch)
+}
+
+// The members have seen an old image of b1, so its present files may lack confirmations under the table grant.
+func TestSealReportIsTornIfEvidenceConcernsTheEpochOfATableGrant(t *testing.T) {
+	for evidenceEpoch, isTorn := range map[uint64]bool{0: false, 1: true} {
+		p := startCluster(t, threeNodes, 1).getNode("b1").process
+		sealed := *p.latest.State
+		sealed.Epoch, sealed.Leader, sealed.Resigned = 2, api.NoNode, true
+		sealed.Grants = append(slices.Clip(sealed.Grants), metadata.Grant{Epoch: 1, Tables: []api.TableID{1}})
+		p.latest.State, p.durable.State = &sealed, &sealed
+		p.logReport = metadata.LogReport{SealEpoch: sealed.Epoch}
+		p.check.evidence.Epoch = evidenceEpoch
+		p.sealer.advance()
+		require.True(t, p.sealer.lastReport.Uncertain)
+		require.Equal(t, isTorn, p.sealer.lastReport.Torn)
+	}
 }
