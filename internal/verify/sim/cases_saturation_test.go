@@ -70,7 +70,8 @@ func TestRepliesOnEqualLinksCauseNoHandover(t *testing.T) {
 	forEachSeed(t, func(t *testing.T) {
 		s := startSaturationScenario(t, threeNodes, "majority")
 		for _, n := range s.listMembers((*node).isDataNode) {
-			s.network.limitUplink(n, 6*writeRate)
+			// The link must release the replies while they are still dropped, because their connections do not exist.
+			t.Cleanup(s.network.limitUplink(n, 6*writeRate))
 		}
 		reply := make([]byte, loadValueBytes)
 		s.dropMessages(func(m *message) bool {
@@ -86,11 +87,13 @@ func TestRepliesOnEqualLinksCauseNoHandover(t *testing.T) {
 		})
 		for index := range host.Channel(connectionCount) {
 			s.network.send(&message{
-				sender: s.findLeader().process, receiver: s.findNode("a2"), channel: firstChannel + index, payload: reply,
+				sender: s.findLeader().process, receiver: s.findNode("a2"), payload: reply,
+				channel: firstChannel + index, connection: firstChannel + index,
 			})
 		}
 		s.runFor(10 * time.Second)
 		require.EqualValues(t, 1, s.state.Epoch)
+		require.Less(t, s.countSuccesses(), len(s.calls)*4/5, "the replies must make writes fail")
 	})
 }
 

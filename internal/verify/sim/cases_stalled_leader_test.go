@@ -236,6 +236,11 @@ func TestLeaderThatCannotStartItsEpochIsReplaced(t *testing.T) {
 func TestLeaderStaysWhileAMajorityCannotConfirm(t *testing.T) {
 	for name, injectFault := range map[string]func(s *loadScenario){
 		"stalled disks": func(s *loadScenario) { s.stallLogs("a2,a3", 10*time.Second) },
+		"full disks": func(s *loadScenario) {
+			for _, n := range s.getNodes("a2,a3") {
+				n.setDiskFull(true)
+			}
+		},
 		"one node is down": func(s *loadScenario) {
 			s.killNodes("a2")
 			s.confineLog("a1")
