@@ -5,6 +5,20 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 
 Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it is open, and its test.
 
+## Start here
+
+| Question | Entry |
+|---|---|
+| Why does Raft not carry the data? | [Two planes](two-planes.md) |
+| How does a failover know which writes may be missing? | [Lease and failover](lease-and-failover.md), [inherited writes](inherited-writes.md), [lost writes](lost-writes.md) |
+| When does a scope degrade? | [Degrade policy](degrade-policy.md) |
+| What may a client conclude from an error? | [Request identity](request-identity.md), [final errors](final-errors.md) |
+| Why is every restarted node distrusted? | [Disk check](disk-check.md), [rollbacks](rollbacks.md) |
+| Why do reads and weak writes ask a majority? | [Reads without a trusted clock](clocks.md) |
+| How is a row stored? | [Store write path](store-write-path.md), [value log](value-log.md) |
+
+## All entries
+
 | Entry | Decision, or what failed |
 |---|---|
 | **Protocol** | |
@@ -27,8 +41,15 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Lost writes](lost-writes.md) | Listing them from the gateways, proving the list complete, and resubmitting them |
 | [Gateway resends](gateway-resends.md) | What may be resent after a failover, in which order, and on a fenced table |
 | [Request identity](request-identity.md) | User, ID and fingerprint; conflicts and cancellations as log entries |
+| [Final errors](final-errors.md) | Why `REFUSED` and `ABORTED` cancel their ID, who cancels, and when nothing is logged |
+| [A stalled leader](stalled-leader.md) | Replacing a leader that holds its lease but cannot commit |
+| [Exact loss records](exact-loss-records.md) | The runs of a loss come from the store, in pages |
+| [Cluster version 5](cluster-version-5.md) | What the end of version 3 removed, and how old directories open |
 | [Request age](request-age.md) | Bounding an attempt's age by the log, since a node's clocks can stop |
 | [Package tree](package-tree.md) | Areas with import rules, and what had to move to keep them |
+| [The front end's layers](frontend-split.md) | One service for RESP, HTTP and the router |
+| [The evaluator](evaluator.md) | A pure evaluator, and one table of operations |
+| [Member roles](member-roles.md) | Voting replicas and recipients of the log |
 | [Components and wiring](components-and-wiring.md) | The parts of the control plane, one wiring for the server and the simulator, and scripted tests |
 | [Data plane structure](data-plane-structure.md) | One state machine without I/O |
 | **Monitor** | |
@@ -42,6 +63,9 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Overload](overload.md) | Slowing closed loops and refusing open ones |
 | **Speed** | |
 | [Store write path](store-write-path.md) | A write buffer and separate values in front of Pebble |
+| [Value log](value-log.md) | Stable record IDs behind Pebble, and an index that is only a cache |
+| [Batched reads](batched-reads.md) | The size of a batch matters more than io_uring |
+| [Slow requests](slow-requests.md) | One slow read delays no other connection |
 | [Store reads](store-reads.md) | The row cache, and request records in blocks |
 | [Request index](request-index.md) | 96 million request IDs in under 500 MB |
 | [Gateway reads](gateway-reads.md) | Gateways make the leader's cold reads when it asks; the first variant collapsed on large data |
@@ -72,7 +96,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [One machine](one-machine.md) | What limits ten nodes that share cores and a disk |
 | **Clients and operation** | |
 | [Why RESP](why-resp.md) | Redis's protocol with other commands |
-| [Delayed attempts](delayed-attempts.md) | Which attempts can still commit after `REFUSED` or `ABORTED`, and why |
+| [Delayed attempts](delayed-attempts.md) | The arrival times of 0.4.0, which final errors replaced |
 | [Silent resends](silent-resends.md) | What Redis libraries resend, and why a refused resend is `UNKNOWN` |
 | [Requests in sockets](client-request-age.md) | Pauses, partitions and backpressure must not keep a request beyond its ID |
 | [Connection modes](connection-modes.md) | Commands after a failed `MULTI`, `SELECT` or `AUTH` |

@@ -214,7 +214,7 @@ Three executions remain without a record. In each, the members that lift the fen
 
 ## Other exceptions
 
-These items of [the guarantees](../docs/guide/guarantees.md#exceptions) had no argument of their own.
+These items of [the guarantees](../docs/guide/guarantees.md#limits-of-the-fault-model) had no argument of their own.
 
 | Item | Why it stays |
 |---|---|
