@@ -84,3 +84,23 @@ func TestSeparatedGroupsGetOneCopyEach(t *testing.T) {
 		require.InDelta(t, expectedCopies, float64(crossingCount)/frameCount, 0.01, separatesGroups)
 	}
 }
+
+// A relay sends all copies of a chunk before any of the next, so the recipients would take a large one for a gap.
+func TestBacklogIsRelayedInSmallChunks(t *testing.T) {
+	const maxChunkBytes = 16 << 10 // It is 1/64 of the fixture's window.
+	f := newLeaderFixture(t, Options{FanOut: FanOutRotate})
+	for node := range allReplicas.All() {
+		flow := &f.sender.subscribers[node].flow
+		flow.limitBytes = flow.maxBytes
+	}
+	for backlogBytes := 0; backlogBytes < 8*maxChunkBytes; {
+		frame := encodeFrameAt(f.log.Last.Index + 1)
+		f.log.Append(frame)
+		backlogBytes += len(frame.Data)
+	}
+	messages := f.appendFrame()
+	require.NotEmpty(t, messages)
+	for _, message := range messages {
+		require.LessOrEqual(t, len(message.Shard.Data), maxChunkBytes)
+	}
+}
