@@ -67,6 +67,9 @@ func (g *Gateway) startLocalRead(call *Call, now host.Time) {
 		g.local.addWeight(call, -1)
 		switch {
 		case !served:
+			if response.Error != nil && response.Error.Dependent {
+				call.undecidedError = response.Error
+			}
 			g.queues.push(call)
 		case response.RequiredByteLimit > 0:
 			call.raiseByteLimit(&response)

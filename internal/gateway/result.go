@@ -32,6 +32,9 @@ func (g *Gateway) resolveCall(call *Call, response *api.Response, now host.Time)
 		g.requeueAsCancellation(call, err, now)
 		return
 	}
+	if err.Code == api.CodeLost && call.undecidedError != nil {
+		err = call.undecidedError // Only the leader lacks the snapshot, so a repeat on this node can succeed.
+	}
 	g.failCall(call, err)
 }
 

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"flag"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -35,6 +37,36 @@ func (w *workload) takeSnapshots(count int) {
 				})
 			}
 		})
+}
+
+// F393: b2 holds the snapshot, and forwards the read only for the outcome of a suspended write. The next leader has
+// restarted, so it lacks the snapshot.
+func TestSnapshotOfTheConnectedNodeIsNotLostUnderARestartedLeader(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.startSuspendedWrite(longAllScope, newPut("bookings", "k", "1"))
+	snapshot := s.requireSuccess(s.startCall("b2", api.Request{
+		Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: time.Minute},
+	}))
+	s.runFor(50 * time.Millisecond)
+	const restartedNodes = "a2,a3,b1,b3,c1,c2"
+	for name := range strings.SplitSeq(restartedNodes, ",") {
+		// A node that applies the snapshot's entry again would hold the snapshot.
+		require.NoError(t, s.findNode(name).process.store.Flush())
+		s.runFor(50 * time.Millisecond)
+		s.killNodes(name)
+		s.startNodes(name)
+		s.runFor(500 * time.Millisecond)
+	}
+	read := newGet("bookings", "k")
+	read.Consistency, read.Snapshot = api.AtSnapshot, &api.SnapshotRequest{ID: snapshot.GetSnapshotID()}
+	forwarded := s.startCall("b2", read)
+	s.runFor(20 * time.Millisecond)
+	require.Positive(t, s.eventCounts["snapshot_read_waited"])
+	s.killNodes("a1")
+	require.NotEqual(t, "b2", s.waitForLeader(2))
+	s.requireErrorText(api.CodeRefused, "repeat the read", forwarded)
+	s.runFor(100 * time.Millisecond)
+	require.False(t, s.requireSuccess(s.startCall("b2", read)).Found)
 }
 
 func TestSnapshotsUnderRandomFaults(t *testing.T) {
