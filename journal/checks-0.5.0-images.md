@@ -40,4 +40,4 @@ With `TMPDIR` on a mount of its own, a test's backup also wrote a mount record i
 ## A surprise that is older than 0.5.0
 
 A run with a `log_retention` of 64 MiB ended its archive with a gap after about 57 MiB and a restart of the nodes. Each start begins a new segment, and `Trim` counts the previous one at its allocated size.
-So a start shortens the retained log by up to 64 MiB, of 4 GiB by default. The gap is reported. Counting the used bytes would end the bound on the log's disk space, so only the reference was changed.
+So a start shortens the retained log by up to 64 MiB, of 4 GiB by default. The gap is reported. Counting the used bytes would end the bound on the log's disk space, so only the reference was changed at first. [F413](bugs/f413-restart-shortens-the-log.md) has the fix.

@@ -36,6 +36,8 @@ type segment struct {
 	fileHeader
 	path      string
 	fileBytes int64
+	// usedBytes is the end of the last record. It differs from end in a segment that was already sealed at recovery.
+	usedBytes int64
 	// allocatedBytes is the header's end as recovery found it. A shorter file was truncated.
 	allocatedBytes   int64
 	previousSequence uint64
@@ -59,6 +61,7 @@ func (s *segment) addPoints(points ...indexPoint) {
 func (s *segment) recordAppend(frames []logentry.Frame, size int, points ...indexPoint) {
 	s.addPoints(points...)
 	s.end += int64(size)
+	s.usedBytes = s.end
 	s.fileBytes = max(s.fileBytes, s.end)
 	if len(frames) > 0 {
 		s.last = frames[len(frames)-1].Last()
