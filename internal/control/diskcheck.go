@@ -95,7 +95,7 @@ func (c *diskCheck) finishRejection() {
 	}
 }
 
-// advanceDiskCheck runs in the phases before phaseRunning.
+// advance runs in the phases before phaseRunning.
 func (c *diskCheck) advance() {
 	if c.phase == phaseChecking && c.hasPassedCheck() && !c.rejectIfMembershipIsLost() {
 		c.announceRun()

@@ -25,7 +25,7 @@ type raftRecord struct {
 	self        api.NodeID
 	incarnation uint64
 	term, vote  uint64
-	// snapshot is the replicatedState at snapshotIndex in JSON; empty before a new incarnation receives it.
+	// snapshot is the metadata.ReplicatedState at snapshotIndex in JSON; empty before a new incarnation receives it.
 	snapshotIndex, snapshotTerm uint64
 	snapshot                    []byte
 	entries                     []*raftpb.Entry
