@@ -14,8 +14,8 @@ func (n *Node) Receive(from api.NodeID, _ host.Channel, payload []byte) {
 	n.receiveMessage(from, api.NoNode, payload)
 }
 
-// NoteProgress records that further bytes of an incomplete message from a peer have arrived.
-func (n *Node) NoteProgress(from api.NodeID) {
+// RecordProgress records that further bytes of an incomplete message from a peer have arrived.
+func (n *Node) RecordProgress(from api.NodeID) {
 	if from < api.MaxMembers {
 		n.network.links[from].receivingUntil = n.host.Now() + n.options.getLinkTimeout()
 	}

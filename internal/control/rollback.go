@@ -108,7 +108,7 @@ func (g *raftGroup) adoptLog(record *raftRecord) (isAdopted bool) {
 	return true
 }
 
-// advanceVerification notes when the applied State includes the forgotten entries.
+// advanceVerification records when the applied State includes the forgotten entries.
 func (c *diskCheck) advanceVerification() {
 	if !c.isVerified && c.latest.State != nil && !c.group.log.getAppliedPosition().isBefore(c.firstPosition) {
 		c.isVerified = true

@@ -79,7 +79,7 @@ func (p *testProcess) queueOnConnection(from api.NodeID, byteCount int) time.Dur
 	start := max(*busyUntil, now)
 	*busyUntil = start + time.Duration(byteCount)*time.Second/time.Duration(p.owner.connectionRate)
 	for at := start + progressInterval; at < *busyUntil; at += progressInterval {
-		p.scheduleCall(at-now, func() { p.NoteProgress(from) })
+		p.scheduleCall(at-now, func() { p.RecordProgress(from) })
 	}
 	return *busyUntil - now
 }

@@ -20,8 +20,8 @@ type confirmationMeter struct {
 	windowAt host.Time
 }
 
-// update takes metadata.View.ConfirmedAt, and returns the duration of the slowest recent confirmation.
-func (m *confirmationMeter) update(now, confirmedAt host.Time) time.Duration {
+// updateDelay takes metadata.View.ConfirmedAt, and returns the duration of the slowest recent confirmation.
+func (m *confirmationMeter) updateDelay(now, confirmedAt host.Time) time.Duration {
 	if confirmedAt > m.confirmedAt {
 		m.confirmedAt = confirmedAt
 		if now-m.windowAt >= confirmationWindow {

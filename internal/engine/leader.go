@@ -318,7 +318,7 @@ func (l *leader) observeProgress(now host.Time) {
 	l.grants.UpdateSafeIndex(&l.progress.Durable)
 	l.grants.StampedIndex = e.view.StampedIndex
 	if !e.config.Options.TrustClocks {
-		l.tracker.ConfirmationDelay = l.confirmations.update(now, e.view.ConfirmedAt)
+		l.tracker.ConfirmationDelay = l.confirmations.updateDelay(now, e.view.ConfirmedAt)
 	}
 	l.reviewGrants(now)
 	l.batcher.unreplicated.Release(l.grants.SafeIndex)

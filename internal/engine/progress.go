@@ -2,9 +2,9 @@ package engine
 
 import "github.com/tervola/quorate/internal/api"
 
-// NoteRequestProgress says that bytes of an incomplete message from a node have arrived on host.ChannelRequest. The
+// RecordRequestProgress says that bytes of an incomplete message from a node have arrived on host.ChannelRequest. The
 // probes of its gateway, and of the routers that it relays for, wait behind that message, so a leader replies unasked.
-func (e *Engine) NoteRequestProgress(from api.NodeID) {
+func (e *Engine) RecordRequestProgress(from api.NodeID) {
 	if e.leader == nil {
 		return
 	}

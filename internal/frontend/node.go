@@ -65,10 +65,10 @@ func (n *Node) Advance() host.Time {
 	return deadline
 }
 
-// NoteReplyProgress is safe on any goroutine. It tells the gateway and the routers that a reply is still arriving.
-func (n *Node) NoteReplyProgress(from api.NodeID) {
+// RecordReplyProgress is safe on any goroutine. It tells the gateway and the routers that a reply is still arriving.
+func (n *Node) RecordReplyProgress(from api.NodeID) {
 	n.Service.Post(func() {
-		n.Backend.NoteReplyProgress(from)
+		n.Backend.RecordReplyProgress(from)
 		n.Links.ReportReplyProgress(from)
 	})
 }

@@ -15,7 +15,7 @@ func TestArrivingReplyIsNoSilence(t *testing.T) {
 	runWithProgress := func(from api.NodeID) {
 		for range 100 {
 			f.runPartitioned(100 * time.Millisecond)
-			f.gateway.NoteReplyProgress(from)
+			f.gateway.RecordReplyProgress(from)
 		}
 	}
 	read := f.submitRequest(nil, newGet("page"))

@@ -14,7 +14,7 @@ import (
 )
 
 // A gateway retains each write that it acknowledges above the safe index, so that report.go can list it after a loss.
-// Replication can be stuck for much longer than memory lasts, so retainWrite gives up the least valuable data first:
+// Replication can stall for much longer than memory lasts, so retainWrite evicts the least valuable data first:
 //
 //  1. The writes that a second machine has stored. Only the loss of both disks loses one, and the report then says that
 //     it is incomplete.

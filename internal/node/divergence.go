@@ -16,7 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/node/repair"
 )
 
-// saveDivergence notes how far the diverged files of cluster clusterID reach, before they are set aside.
+// saveDivergence records how far the diverged files of cluster clusterID reach, before they are set aside.
 func (n *node) saveDivergence(cause error, clusterID string) error {
 	var findings repair.Findings
 	if _, err := n.examineData(cause, &findings); err != nil {
@@ -39,7 +39,7 @@ func (n *node) saveDivergence(cause error, clusterID string) error {
 	return n.directory.WriteDivergence(divergence)
 }
 
-// reportDivergence has the cluster record the losses that saveDivergence has noted, in this or an earlier process.
+// reportDivergence has the cluster record the losses that saveDivergence has saved, in this or an earlier process.
 func (i *instance) reportDivergence() {
 	directory := i.node.directory
 	for isDue := true; isDue; isDue = sleep.For(i.ctx, setAsidePollInterval) {

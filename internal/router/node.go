@@ -195,7 +195,7 @@ func (n *nodeConnection) recordProgress() {
 	n.mutex.Unlock()
 	n.pool.router.loop.Post(func() {
 		if l := n.pool.userGateway; l.path == n {
-			l.gateway.NoteReplyProgress(l.state.Leader)
+			l.gateway.RecordReplyProgress(l.state.Leader)
 		}
 	})
 }

@@ -24,4 +24,4 @@ A retry on a relayed connection can get `UNKNOWN` once within 50 ms of a failure
 
 **Tests.** `tests/cli/takeover_attempts_linux_test.go`.
 
-**Still open.** A former leader's refusal does not apply to a wait in a relay without marks: `TestKnownBugF25WriteInARelayWithoutMarks…` there.
+**Left open in 0.4.0.** A former leader's refusal did not apply to a wait in a relay without marks. In 0.5.0, [final errors](../final-errors.md) replace the marks.

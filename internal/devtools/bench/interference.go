@@ -291,7 +291,7 @@ func (t *interference) observeRun(ctx context.Context, selected input) (*observa
 	result := &observation{probeDurations: make([]time.Duration, len(inputProbes))}
 	failures := make([][]error, len(inputProbes))
 	for i, probe := range inputProbes {
-		clients.Go(func() { result.probeDurations[i], failures[i] = probe.repeat(inputContext, t) })
+		clients.Go(func() { result.probeDurations[i], failures[i] = probe.repeatInput(inputContext, t) })
 	}
 	start, startLogBytes := time.Now(), t.measureLog()
 	t.servedCount.Store(0)

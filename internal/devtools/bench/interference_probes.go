@@ -105,8 +105,8 @@ func probeFeed(ctx context.Context, t *interference) error {
 	return err
 }
 
-// repeat returns the longest duration until ctx ends, and the errors.
-func (p inputProbe) repeat(ctx context.Context, t *interference) (longest time.Duration, failures []error) {
+// repeatInput returns the longest duration until ctx ends, and the errors.
+func (p inputProbe) repeatInput(ctx context.Context, t *interference) (longest time.Duration, failures []error) {
 	for sleep.For(ctx, inputProbeInterval) {
 		attemptContext, cancel := context.WithCancel(ctx)
 		start := time.Now()

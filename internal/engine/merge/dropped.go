@@ -13,7 +13,7 @@ import (
 // index may have been above the fork, so any of them may have been. The loss record then names those that precede the
 // last merged write too.
 
-// recordUnfenced notes an orphan that changes no fenced table. The record of the other tables includes it.
+// recordUnfenced records an orphan that changes no fenced table. The record of the other tables includes it.
 func (s *selector) recordUnfenced(index uint64, orphan *logentry.Entry) {
 	if !s.fence.HasPendingLoss {
 		return

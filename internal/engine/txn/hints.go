@@ -54,7 +54,7 @@ func (f *hintFilter) getSlot(hash uint64) *uint64 {
 	return &f.lastWrites[hash%uint64(len(f.lastWrites))]
 }
 
-// recordWrite notes that pending takes effect at index.
+// recordWrite records that pending takes effect at index.
 func (f *hintFilter) recordWrite(pending *pendingWrite, index uint64) {
 	for i := 0; i < len(pending.links) && f.lastWrites != nil; i++ {
 		*f.getSlot(pending.links[i].hash) = index

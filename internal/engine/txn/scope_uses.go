@@ -13,7 +13,7 @@ type minimumUse struct {
 	isSatisfied bool
 }
 
-// recordUse notes the result of checking writeScope against minimumRule, if the request has named that scope.
+// recordUse records the result of checking writeScope against minimumRule, if the request has named that scope.
 func (s *Scopes) recordUse(writeScope *commit.Scope, minimumRule string, isSatisfied bool) {
 	compiled := s.last.compiled
 	if compiled == nil || compiled.scope != writeScope || s.last.user == catalogUser {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// recordingReader notes the last byte of each buffer that it fills, which identifies that buffer.
+// recordingReader records the last byte of each buffer that it fills, which identifies that buffer.
 type recordingReader struct {
 	io.Reader
 	buffers map[*byte]bool

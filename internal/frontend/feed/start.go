@@ -155,19 +155,19 @@ func (f *Feed) findFirstPosition(ctx context.Context) (api.Position, error) {
 	return api.Position{Epoch: history[0].Epoch, Index: 1}, nil
 }
 
-// newCursor dates an applied position by the entry that follows it, which is the oldest that a consumer has yet to
+// newCursor timestamps an applied position by the entry that follows it, which is the oldest that a consumer has yet to
 // process. Without a readable one, it takes the time of the node's last applied entry.
 func (f *Feed) newCursor(ctx context.Context, position api.Position) consumers.Cursor {
 	// A frame has the time 0 if it precedes the cluster's time.
-	dated := consumers.Cursor{Position: position, UnixMillis: cmp.Or(f.store.GetAppliedMillis(), time.Now().UnixMilli())}
+	result := consumers.Cursor{Position: position, UnixMillis: cmp.Or(f.store.GetAppliedMillis(), time.Now().UnixMilli())}
 	if position.Index < f.store.GetApplied().Index {
 		// The page's own read of that frame reports any error.
 		_, _ = f.visitFrames(ctx, position.Index+1, position.Index > 0, func(frame *sharedFrame) (bool, error) {
-			dated.UnixMillis = cmp.Or(frame.UnixMillis, dated.UnixMillis)
+			result.UnixMillis = cmp.Or(frame.UnixMillis, result.UnixMillis)
 			return frame.UnixMillis == 0, nil
 		})
 	}
-	return dated
+	return result
 }
 
 func checkTable(state *metadata.State, name string) error {

@@ -124,7 +124,7 @@ func (l *link) reserveBytes(count int) error {
 
 func (l *link) releaseBytes(count int) { l.server.budget.Release(l.owner, count) }
 
-// waitUntil gives up after forward.HoldTimeout.
+// waitUntil times out after forward.HoldTimeout.
 func (l *link) waitUntil(condition func() bool) bool {
 	if condition() {
 		return true

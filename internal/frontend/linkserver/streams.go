@@ -95,21 +95,21 @@ func (s *Server) releaseSequenced(stream *routerStream, reply *forward.ReplyBatc
 	}
 	for _, started := range reply.Waiting.Started {
 		releaseUpTo(started.Sequence - 1)
-		if stream.unsequenced.Len() > 0 && stream.unsequenced.Front().matches(number, started.Sequence) {
+		if stream.unsequenced.Len() > 0 && stream.unsequenced.Front().hasIdentity(number, started.Sequence) {
 			stream.waiting.PushBack(stream.unsequenced.PopFront())
 		}
 	}
 	releaseUpTo(reply.Sequenced)
 	s.releaseBatches(&stream.waiting, func(batch reservedBatch) bool { return batch.streamNumber < number })
 	for _, sequence := range reply.Waiting.Ended {
-		if i := stream.waiting.Index(func(batch reservedBatch) bool { return batch.matches(number, sequence) }); i >= 0 {
+		if i := stream.waiting.Index(func(batch reservedBatch) bool { return batch.hasIdentity(number, sequence) }); i >= 0 {
 			batch := stream.waiting.Remove(i)
 			s.budget.Release(batch.owner, batch.weight)
 		}
 	}
 }
 
-func (b reservedBatch) matches(streamNumber, sequence uint64) bool {
+func (b reservedBatch) hasIdentity(streamNumber, sequence uint64) bool {
 	return b.streamNumber == streamNumber && b.sequence == sequence
 }
 

@@ -259,7 +259,7 @@ func (d *dispatcher) publishCommands() {
 // prepareToBlock precedes every wait of a reader, so that neither its earlier commands nor the poller's
 // other connections wait with it.
 func (d *dispatcher) prepareToBlock() {
-	d.connection.noteBlock()
+	d.connection.recordBlock()
 	d.connection.leavePoller()
 	d.publishCommands()
 }

@@ -26,8 +26,8 @@ type inputAge struct {
 	contact, markContact api.Position
 }
 
-// noteBlock precedes each wait of the reader.
-func (c *connection) noteBlock() {
+// recordBlock precedes each wait of the reader.
+func (c *connection) recordBlock() {
 	a := &c.inputAge
 	if a.arrivedAfter.IsZero() {
 		now := time.Now()

@@ -53,7 +53,7 @@ func (p *inputPacer) paceRead(ctx context.Context, c *connection, byteCount int)
 
 // waitForSlot leaves the slot taken for the time of unpacedBytes, unless they are below minPacedInputBytes.
 func (p *inputPacer) waitForSlot(ctx context.Context, c *connection) error {
-	c.noteBlock()
+	c.recordBlock()
 	release, err := c.server.inputQueues.paced.Acquire(ctx, c.accepted.GetOwner())
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (p *inputPacer) paceGrowth(c *connection, prepaidBytes int, isFirstGrowth b
 	if !isFirstGrowth || !queues.paced.HasWaiters(owner.User) {
 		return p.paceRead(ctx, c, prepaidBytes)
 	}
-	c.noteBlock()
+	c.recordBlock()
 	release, err := queues.starting.Acquire(ctx, owner)
 	if err != nil {
 		return err

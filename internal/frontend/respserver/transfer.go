@@ -106,7 +106,7 @@ func (c *connection) markStarted() {
 
 // exportConnection replaces finish for a reader that was interrupted.
 func (c *connection) exportConnection() {
-	c.noteBlock()
+	c.recordBlock()
 	c.pipeline.waitForWeight(0)
 	c.socket.waitForEmptyBacklog()
 	exported := &ExportedConnection{Identity: c.identity, Session: &c.session, Descriptor: c.socket.descriptor}
@@ -168,7 +168,7 @@ type plainTextStream struct {
 }
 
 func (s *plainTextStream) Read(buffer []byte) (int, error) {
-	defer s.connection.noteBlock() // The caller may block before it reads again.
+	defer s.connection.recordBlock() // The caller may block before it reads again.
 	return s.Conn.Read(buffer)
 }
 

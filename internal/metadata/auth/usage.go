@@ -39,7 +39,7 @@ func (a *Authenticator) addVerified(current *attempt, hash string) {
 	a.verified.Store(current.name, passwords)
 }
 
-// RecordUse notes that a client is using the password of identity.
+// RecordUse records that a client is using the password of identity.
 func (a *Authenticator) RecordUse(identity Identity) {
 	if password := a.findVerified(identity.Name, identity.passwordHash); password != nil {
 		password.usedAt.Store(time.Now().UnixNano())

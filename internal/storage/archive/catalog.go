@@ -14,7 +14,7 @@ import (
 const maxRecordedCatalogs = 1024
 
 // Catalog is a control state. Frames name the one in force by its State.GetCatalogSequence. Before cluster version 4
-// they name none, and only the point at which a node learned of a catalog dates it.
+// they name none, and only the point at which a node learned of a catalog orders it among them.
 type Catalog struct {
 	State      *metadata.State `json:"state"`
 	ObservedAt time.Time       `json:"observed_at"`

@@ -87,7 +87,7 @@ func (r *Run) declareAwaitedNodes(ctx context.Context, fences []client.FenceStat
 	return nil
 }
 
-// DeclareLost runs `quorate node declare-lost`, and notes which losses that permits.
+// DeclareLost runs `quorate node declare-lost`, and records which losses that permits.
 func (r *Run) DeclareLost(ctx context.Context, name string) (client.LossDeclaration, error) {
 	// The declaration can take effect although its reply is lost, so the preview's fences count too.
 	preview, err := r.Admin.PreviewLoss(ctx, name)

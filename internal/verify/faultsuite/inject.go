@@ -27,7 +27,7 @@ func changesDisk(action string) bool {
 	}, action)
 }
 
-// InjectFault runs `quorate fault action nodes arguments`, and notes what the checks must know of it.
+// InjectFault runs `quorate fault action nodes arguments`, and records what the checks must know of it.
 // Before a node is started or its disk is changed, its log is audited.
 func (r *Run) InjectFault(action string, nodes []string, arguments ...string) error {
 	environment := &r.environment
@@ -113,7 +113,7 @@ func (r *Run) GetGroup(name string) (names []string) {
 	return names
 }
 
-// auditDisks notes where the log of each named data node ends, if that node is down.
+// auditDisks records where the log of each named data node ends, if that node is down.
 func (r *Run) auditDisks(names []string) error {
 	for _, node := range r.options.Cluster.GetManifest().GetDataNodes() {
 		index := api.NodeID(r.codec.nodeIndexes[node.Name])

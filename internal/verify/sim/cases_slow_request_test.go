@@ -23,7 +23,7 @@ func TestArrivingRequestIsNoSilence(t *testing.T) {
 			for range 60 {
 				s.runFor(100 * time.Millisecond)
 				if isArriving {
-					leader.process.engine.NoteRequestProgress(sender.slot)
+					leader.process.engine.RecordRequestProgress(sender.slot)
 				}
 			}
 			heal()

@@ -10,14 +10,11 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-func TestLossRecordNamesTheWritesThatCommitWithoutADecision(t *testing.T) {
-	s := newScenario(t, threeByThree)
-	heal := s.confineLog("a1,a2,a3")
-	s.commitWrite("ALL (a)", newPut("events", "decided", "1"))
-	heal()
-	s.runFor(200 * time.Millisecond)
+// loseGroupAfterUndecidedWrite sends a write whose floor needs the stopped node a3, kills the rest of group a, and
+// declares that group lost.
+func (s *scenario) loseGroupAfterUndecidedWrite(key, value string) {
 	s.killNodes("a3")
-	s.startCall("a1", newWrite("ALL (a)", newPut("events", "undecided", "1")))
+	s.startCall("a1", newWrite("ALL (a)", newPut("events", key, value)))
 	s.runFor(5 * time.Millisecond)
 	s.killNodes("a1,a2")
 	s.waitForLeader(2)
@@ -26,6 +23,15 @@ func TestLossRecordNamesTheWritesThatCommitWithoutADecision(t *testing.T) {
 		s.runFor(100 * time.Millisecond)
 	}
 	s.requireLift()
+}
+
+func TestLossRecordNamesTheWritesThatCommitWithoutADecision(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	heal := s.confineLog("a1,a2,a3")
+	s.commitWrite("ALL (a)", newPut("events", "decided", "1"))
+	heal()
+	s.runFor(200 * time.Millisecond)
+	s.loseGroupAfterUndecidedWrite("undecided", "1")
 	s.requireValue("events", "undecided", "1")
 	expected := metadata.UndecidedWrites{Indexes: []uint64{s.oracle.writeList[1].version.Index}, Count: 1}
 	require.Equal(t, expected, s.state.Losses[0].Undecided)

@@ -17,16 +17,7 @@ import (
 func TestFaultModelDeclareLostCommitsAWriteBelowItsFloor(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.commitWrite("ALL (a)", newPut("events", "k", "1"))
-	s.killNodes("a3")
-	s.startCall("a1", newWrite("ALL (a)", newPut("events", "k", "2")))
-	s.runFor(5 * time.Millisecond)
-	s.killNodes("a1,a2")
-	s.waitForLeader(2)
-	for _, n := range s.getNodes("a1,a2,a3") {
-		s.declareLost(n)
-		s.runFor(100 * time.Millisecond)
-	}
-	s.requireLift()
+	s.loseGroupAfterUndecidedWrite("k", "2")
 	s.requireValue("events", "k", "2")
 }
 
