@@ -161,9 +161,20 @@ func countMergeable(files []*file, options RewriteOptions) (mergeCount int) {
 	return mergeCount
 }
 
-// rewriteFiles replaces adjacent files with one that has the records for which keeps returns true. If keeps is nil, it
-// has none, and the files are not read.
-func (l *Log) rewriteFiles(ctx context.Context, inputs []*file, keeps func(id uint64) bool, options RewriteOptions) error {
+// rewriteFiles replaces adjacent files with as few as hold the records for which keeps returns true. If keeps is nil, no
+// record stays, and the files are not read.
+func (l *Log) rewriteFiles(ctx context.Context, inputs []*file, keeps func(id uint64) bool, options RewriteOptions) (err error) {
+	for len(inputs) > 0 && err == nil {
+		inputs, err = l.rewritePrefix(ctx, inputs, keeps, options)
+	}
+	return err
+}
+
+// rewritePrefix writes one file, and returns the inputs that it has not replaced. The bytes written end the file, because a
+// census only estimates them: keeps may add a share of the garbage, which can be thousands of times the live bytes.
+func (l *Log) rewritePrefix(
+	ctx context.Context, inputs []*file, keeps func(id uint64) bool, options RewriteOptions,
+) (remaining []*file, err error) {
 	newest := slices.MaxFunc(inputs, func(a, b *file) int { return cmp.Compare(a.generation, b.generation) })
 	w := l.newFileWriter(inputs[0].first, newest.generation+1, RewriteCategory)
 	var key []byte
@@ -179,12 +190,14 @@ func (l *Log) rewriteFiles(ctx context.Context, inputs []*file, keeps func(id ui
 	}
 	for i := 0; i < len(inputs) && keeps != nil && w.err == nil; i++ {
 		err := scanFile(options.InputFS, l.getPath(inputs[i].formatName()), &inputs[i].fileInfo, copyRecord)
-		w.err = cmp.Or(w.err, err)
+		if w.err = cmp.Or(w.err, err); w.info.byteCount > min(options.FileBytes, maxFileBytes) {
+			inputs, remaining = inputs[:i+1], inputs[i+1:]
+		}
 	}
-	err := w.finishFile(inputs[len(inputs)-1].end)
+	err = w.finishFile(inputs[len(inputs)-1].end)
 	for i := 0; i < len(inputs) && err == nil; i++ {
 		inputs[i].useMutex.Lock()
 		err = errors.Join(l.closeFile(inputs[i]), l.options.FS.Remove(l.getPath(inputs[i].formatName())))
 	}
-	return err
+	return remaining, err
 }

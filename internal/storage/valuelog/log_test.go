@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -192,4 +193,33 @@ func TestSlowWriterLeavesFewFiles(t *testing.T) {
 		require.LessOrEqual(t, current.generation, 5, "a byte was copied too often")
 	}
 	require.NoError(t, f.readAll(false))
+}
+
+// The census sees one live record in each file, but the filter keeps all, as its false positives keep a share.
+func TestRewriteBoundsItsOutputWhenItKeepsMoreThanTheCensusCounted(t *testing.T) {
+	const fileCount, recordsPerFile, maxValueBytes = 40, 50, 2000
+	f := newFixture(t, 1)
+	for range fileCount {
+		f.appendRecords(recordsPerFile, maxValueBytes)
+	}
+	census, options := f.NewCensus(f.GetEnd()), f.getRewriteOptions()
+	for id := uint64(FirstID); id < f.GetEnd(); id += recordsPerFile {
+		census.AddReference(id, len(f.values[id]))
+	}
+	require.NoError(t, f.Collect(t.Context(), census, func(uint64) bool { return true }, 0, options))
+	require.Less(t, f.GetTotals().FileCount, int64(fileCount/2))
+	for _, current := range *f.files.Load() {
+		require.Less(t, current.byteCount, options.FileBytes+recordsPerFile*maxValueBytes)
+	}
+	require.NoError(t, f.openLog(f.GetEnd()))
+	require.NoError(t, f.readAll(false))
+}
+
+func TestFileBeyondTheRangeOfItsOffsetsIsNotPublished(t *testing.T) {
+	f := newFixture(t, 1)
+	w := f.newFileWriter(FirstID, 0, RewriteCategory)
+	w.info.byteCount = math.MaxUint32 - 10
+	w.addRecord(FirstID, formatKey(FirstID), make([]byte, 100))
+	require.Error(t, w.finishFile(FirstID+1))
+	require.Empty(t, f.listNames())
 }

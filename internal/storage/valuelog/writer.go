@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -70,7 +71,9 @@ func (w *fileWriter) finishBlock() {
 }
 
 func (w *fileWriter) writeBytes(data []byte) {
-	w.info.byteCount += int64(len(data))
+	if w.info.byteCount += int64(len(data)); w.info.byteCount > math.MaxUint32 && w.err == nil {
+		w.err = fmt.Errorf("%s has %d bytes, which exceeds its 32-bit offsets", w.path, w.info.byteCount)
+	}
 	if w.err == nil {
 		_, w.err = w.output.Write(data)
 	}
