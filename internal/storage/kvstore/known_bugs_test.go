@@ -28,6 +28,7 @@ func TestKnownBugF54GarbageStaysWithoutRoomForOneCompaction(t *testing.T) {
 	})
 	buffer := s.database.(*writeBuffer)
 	buffer.scheduler.runningCount.Add(math.MaxInt32) // No compaction starts before the disk is full.
+	phase := buffer.separated.reads.beginRead()      // Nor does a rewrite of the value log.
 	require.NoError(t, applyRows(s, rowCount, testValueBytes))
 	require.NoError(t, s.Flush())
 	for index := range uint64(deletedCount) {
@@ -37,6 +38,7 @@ func TestKnownBugF54GarbageStaysWithoutRoomForOneCompaction(t *testing.T) {
 	require.NoError(t, s.Flush())
 	isFull.Store(true)
 	buffer.scheduler.runningCount.Add(-math.MaxInt32)
+	buffer.separated.reads.endRead(phase)
 	require.ErrorIs(t, buffer.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), syscall.ENOSPC)
 	valueBytes := buffer.db.Metrics().BlobFiles.ValueSize + uint64(buffer.separated.log.GetTotals().ByteCount)
 	require.GreaterOrEqual(t, valueBytes, uint64(rowCount*testValueBytes))

@@ -72,7 +72,7 @@ type separatedRows struct {
 	log *valuelog.Log
 	// reads counts the gets and scans of Pebble's current state until they have read their records.
 	reads readTracker
-	// churnBytes bounds the garbage that has arisen since the last census began.
+	// churnBytes estimates the garbage that has arisen since the last census began. It is positive if there can be any.
 	churnBytes atomic.Int64
 
 	snapshotMutex sync.Mutex
@@ -97,6 +97,9 @@ func (s *separatedRows) appendRows(batches []drainedBatch) error {
 	appender, nextID := s.log.NewAppender(), s.log.GetEnd()
 	for i := range batches {
 		drained := &batches[i]
+		if drained.forbidsPointers {
+			continue
+		}
 		drained.firstRecordID = nextID
 		for offset, r := range drained.records {
 			if offset%prefetchCount == 0 {

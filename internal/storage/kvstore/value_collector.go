@@ -27,13 +27,17 @@ import (
 //  6. Rewrite the files with the most garbage.
 //
 // A census reads every key, so it is due only once a fixed share of the rows may have died. Its cost for each write is
-// then the same at every size.
+// then the same at every size. That share is an estimate, since no write knows the size of the row that it replaces: a few
+// deletes may free most of the bytes. So any change also makes a census due, once that fits a small share of the time.
 
 const (
 	// After a collection, valueGarbageShare of the value log is garbage. The next is due after censusChurnShare of the
 	// live bytes. scarceGarbageRatio replaces both on a nearly full disk.
 	valueGarbageShare = 0.25
 	censusChurnShare  = 0.25
+	// After any change, a census is due once the time since the last is censusPauseFactor times that one's scan, or
+	// scarceCensusPauseFactor times on a nearly full disk.
+	censusPauseFactor, scarceCensusPauseFactor = 50, 4
 	// collectorInterval is the time between two checks for work without a drain, which a full disk can block.
 	collectorInterval = time.Second
 )
@@ -45,9 +49,21 @@ type valueCollector struct {
 	liveBytes atomic.Int64
 	// requests has room for one request, which every drain sends.
 	requests chan struct{}
+	// scanEnd and scanDuration describe steps 2 and 3 of the last census. Only collectPeriodically uses them.
+	scanEnd      time.Time
+	scanDuration time.Duration
 }
 
-// getChurnRatio is 1 when a census is due.
+func (c *valueCollector) isCensusDue() bool {
+	pause := censusPauseFactor * c.scanDuration
+	if c.buffer.fs.space.isScarce.Load() {
+		pause = scarceCensusPauseFactor * c.scanDuration
+	}
+	churnRatio := c.getChurnRatio()
+	return churnRatio >= 1 || (churnRatio > 0 && time.Since(c.scanEnd) >= max(pause, collectorInterval))
+}
+
+// getChurnRatio is 1 when the estimated garbage makes a census due.
 func (c *valueCollector) getChurnRatio() float64 {
 	liveBytes, churnBytes := float64(c.liveBytes.Load()), float64(c.buffer.separated.churnBytes.Load())
 	if c.buffer.fs.space.isScarce.Load() {
@@ -89,7 +105,7 @@ func (c *valueCollector) runDueWork(ctx context.Context) error {
 	if w.separated.log.GetEnd() == valuelog.FirstID || w.filter.complete.Load() == nil {
 		return nil
 	}
-	if w.fs.space.measureSpace(w.fs); c.getChurnRatio() >= 1 {
+	if w.fs.space.measureSpace(w.fs); c.isCensusDue() {
 		churnBytes := w.separated.churnBytes.Swap(0)
 		if err := c.collectGarbage(ctx); err != nil {
 			w.separated.churnBytes.Add(churnBytes)
@@ -118,6 +134,7 @@ func (c *valueCollector) collectGarbage(ctx context.Context) error {
 		census: separated.log.NewCensus(w.getLastDrain().valueLogEnd), seed: maphash.MakeSeed(),
 		filter: newKeyFilter(int(separated.log.GetTotals().RecordCount)),
 	}
+	scanStart := time.Now()
 	err := scanRowPages(ctx, newPrefixSpan(prefixRow), c.newTask(), func(keys span) ([]byte, error) {
 		return marks.markPage(w.pebbleReader, keys)
 	})
@@ -130,6 +147,7 @@ func (c *valueCollector) collectGarbage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.scanEnd, c.scanDuration = time.Now(), time.Since(scanStart)
 	select {
 	case <-ctx.Done():
 		return ctx.Err()

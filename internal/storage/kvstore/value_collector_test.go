@@ -193,7 +193,8 @@ func TestCollectionWaitsForTheFlushThatItDependsOn(t *testing.T) {
 	buffer.writeMutex.Lock()
 	require.NoError(t, buffer.startDrain())
 	buffer.writeMutex.Unlock()
-	require.Never(t, func() bool { return getValueLog(s).GetTotals().ByteCount == 0 }, 50*pollInterval, pollInterval)
+	require.NoError(t, buffer.waitForDrain())
+	assertRecordsStay(t, s)
 
 	restarted := openSeparated(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	require.Equal(t, uint64(5), restarted.GetApplied().Index)
@@ -279,4 +280,50 @@ func TestStoreChangesItsLayoutInBothDirections(t *testing.T) {
 		require.Equal(t, next || hadRecords, stored.mayHavePointers)
 		require.NoError(t, s.Close())
 	}
+}
+
+func TestDeletedRowsAreFreedWhateverTheirSizeAndTheIndexKnows(t *testing.T) {
+	const smallRowCount, largeRowCount, largeRowBytes = 4000, 8, 200_000
+	for name, memoryBytes := range map[string]int64{"complete index": 0, "small index": 4 << 10} {
+		t.Run(name, func(t *testing.T) {
+			options := newTestOptions(emptyBallastFS{vfs.NewMem()})
+			options.SeparatesRows, options.MemoryBytes = func() bool { return true }, memoryBytes
+			s, err := Open(testDirectory, options)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(applyRows(s, largeRowCount, largeRowBytes), applyRows(s, smallRowCount, 100), s.Close()))
+			s, err = Open(testDirectory, options)
+			require.NoError(t, err)
+			collector := &s.database.(*writeBuffer).collector
+			require.Eventually(t, func() bool { return collector.liveBytes.Load() > 0 }, testTimeout, pollInterval)
+			for index := range uint64(largeRowCount) {
+				deletion := logentry.Write{Table: 1, Key: []byte(formatRowKey(index + 1)), Delete: true}
+				require.NoError(t, applyEntries(s, 0, newWriteEntry(deletion)))
+			}
+			waitForValueBytes(t, s, largeRowCount*largeRowBytes/2)
+			require.NoError(t, s.Close())
+		})
+	}
+}
+
+// Release 0.4.0 would decode a pointer as a row, unless the progress record makes it refuse the store.
+func TestNoPointerPrecedesItsFormatVersion(t *testing.T) {
+	var separates atomic.Bool
+	options := newTestOptions(emptyBallastFS{vfs.NewMem()})
+	options.SeparatesRows = separates.Load
+	s, err := Open(testDirectory, options)
+	require.NoError(t, err)
+	require.NoError(t, applyRows(s, 5, testValueBytes))
+	separates.Store(true)
+	require.NoError(t, s.Flush())
+	require.Zero(t, getValueLog(s).GetTotals().RecordCount)
+
+	// A snapshot divides a drain into batches, and a crash may keep only the first.
+	separates.Store(false)
+	require.NoError(t, applyRows(s, 5, testValueBytes))
+	snapshot, err := s.OpenSnapshot()
+	require.NoError(t, err)
+	separates.Store(true)
+	require.NoError(t, errors.Join(applyRows(s, 3, testValueBytes), s.Flush(), snapshot.Close()))
+	require.Equal(t, int64(3), getValueLog(s).GetTotals().RecordCount)
+	require.NoError(t, errors.Join(verifyRows(s, testValueBytes), s.Close()))
 }
