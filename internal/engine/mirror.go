@@ -47,9 +47,8 @@ type mirrorSelector struct {
 	colocated       api.NodeSet
 	hasOtherMachine bool
 	// candidates holds the other data nodes in order of preference.
-	candidates []api.NodeID
-	// unansweredSince is when a node was first sent writes after its last answer, or 0.
-	unansweredSince, penaltyEnds [api.MaxMembers]host.Time
+	candidates  []api.NodeID
+	penaltyEnds [api.MaxMembers]host.Time
 }
 
 // streamMirror is the progress of one stream's writes.
@@ -62,6 +61,10 @@ type streamMirror struct {
 	// reply has said so.
 	sentSequence, retainedSequence uint64
 	retainer                       *recipient
+	// unansweredSince is when target was first sent this stream's writes after its last answer to them, or 0. Its answers
+	// to other streams prove nothing, because their small messages pass a large one.
+	target          api.NodeID
+	unansweredSince host.Time
 }
 
 // setState prefers the leader's group, which is nearest, and avoids a node that is about to be removed.
@@ -84,13 +87,19 @@ func (m *mirrorSelector) setState(state *metadata.State) {
 	})
 }
 
+// penalizeLateTarget precedes each selection for the stream of progress. The penalty counts from the timeout, because
+// the stream may have been idle since.
+func (m *mirrorSelector) penalizeLateTarget(now host.Time, progress *streamMirror) {
+	if since := progress.unansweredSince; since != 0 && now-since >= mirrorTimeout {
+		m.penaltyEnds[progress.target] = max(m.penaltyEnds[progress.target], since+mirrorTimeout+mirrorPenalty)
+		progress.unansweredSince = 0
+	}
+}
+
 // selectMirror returns the stream of the first candidate without a penalty, or else of the one whose penalty ends
 // first. It returns nil if no candidate's gateway reaches the leader.
 func (m *mirrorSelector) selectMirror(now host.Time, streams *streamSet) (selected *stream) {
 	for _, node := range m.candidates {
-		if since := m.unansweredSince[node]; since != 0 && now-since >= mirrorTimeout {
-			m.unansweredSince[node], m.penaltyEnds[node] = 0, now+mirrorPenalty
-		}
 		s := streams.byGateway[gatewayKey{node: node}]
 		switch {
 		case s == nil || now-s.receivedAt > maxMirrorSilence:
@@ -150,11 +159,14 @@ func (l *leader) forwardMirroredWrites(now host.Time, s *stream, batch *forward.
 		}
 	}
 	s.mirror.sentSequence = batch.Sequence
+	l.mirrors.penalizeLateTarget(now, &s.mirror)
 	mirror := l.mirrors.selectMirror(now, &l.streams)
 	if mirror == nil || s.mirror.receiptIndex <= l.grants.GetReleasedIndex() {
 		return
 	}
-	l.mirrors.unansweredSince[mirror.node] = cmp.Or(l.mirrors.unansweredSince[mirror.node], now)
+	if s.mirror.unansweredSince == 0 || s.mirror.target != mirror.node {
+		s.mirror.target, s.mirror.unansweredSince = mirror.node, now
+	}
 	replicatedIndex, isLinkScarce := l.findReplicatedIndex(), l.engine.sender.IsLinkScarce()
 	valueBytes, valueLimit := 0, l.mirrors.getValueLimit(now)
 	for i := range writes {
@@ -183,9 +195,14 @@ func (e *Engine) receiveMirrorAnswer(from api.NodeID, payload []byte) error {
 	if err != nil || l == nil || answer.Epoch != l.batcher.epoch {
 		return err
 	}
-	l.mirrors.unansweredSince[from] = 0
 	s := l.streams.byGateway[newGatewayKey(answer.Node, answer.Stream)]
-	if s == nil || s.reply.Stream != answer.Stream || answer.Sequence <= s.mirror.retainedSequence {
+	if s == nil || s.reply.Stream != answer.Stream {
+		return nil
+	}
+	if from == s.mirror.target {
+		s.mirror.unansweredSince = 0
+	}
+	if answer.Sequence <= s.mirror.retainedSequence {
 		return nil
 	}
 	e.host.CountEvent("writes_mirrored")

@@ -25,6 +25,7 @@ var mutations = []mutation{
 	{"receipt_awaits_mirror_record", "engine/mirror.go", "m.retainer != nil && m.retainer.isRecorded", "m.retainer != nil"},
 	disableCondition("mirror_is_in_current_epoch", "gateway/retention.go", "g.view.State.Epoch != message.Epoch"),
 	disableCondition("silent_mirror_is_replaced", "engine/mirror.go", "now-since >= mirrorTimeout"),
+	{"late_mirror_counts_per_stream", "engine/mirror.go", "s.mirror.unansweredSince = 0", "for _, other := range l.streams.byGateway { other.mirror.unansweredSince = 0 }"},
 	disableCondition("late_mirror_limits_values", "engine/mirror.go", "now < slices.Max(m.penaltyEnds[:])"),
 	disableCondition("large_mirror_has_own_connection", "engine/mirror.go", "valueBytes > smallMirrorBytes"),
 	disableCondition("last_data_node_needs_no_mirror", "engine/mirror.go", "l.grants.GetReleasedIndex() < l.grants.SafeIndex"),

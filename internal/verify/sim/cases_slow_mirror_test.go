@@ -73,3 +73,22 @@ func TestLateMirrorCostsOnlyLargeValuesAndOnlyDuringItsPenalty(t *testing.T) {
 		require.Equal(t, key == "large", write.Abridged, key)
 	}
 }
+
+// The small writes of a2 pass the large one of a1 on the way to the mirror, which therefore keeps answering (F403).
+func TestMirrorsAnswersToAnotherGatewayDoNotHideALateOne(t *testing.T) {
+	config := newScenarioConfig(threeByThree)
+	config.colocatedNodes = []string{"a1", "a2"}
+	s := startScenario(t, config)
+	s.commitUnsafeWrite("a1", "first", "1")
+	for _, n := range s.nodes[2:] {
+		t.Cleanup(s.network.limitBandwidth(n, 400_000))
+	}
+	startedAt := s.now
+	large := s.startCall("a1", newIDWrite("alice", "large", "async", newPut("events", "large", s.drawLargeValue())))
+	for i := 0; !large.isCompleted(); i++ {
+		s.commitUnsafeWrite("a2", fmt.Sprint(i), "1")
+		s.runFor(20 * time.Millisecond)
+	}
+	s.requireSuccess(large)
+	require.Less(t, s.now-startedAt, time.Second)
+}
