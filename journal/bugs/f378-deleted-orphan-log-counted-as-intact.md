@@ -5,4 +5,7 @@
 **Cause.** It is an error of the injector. A repair had left b1 an orphan log of the current epoch. The injector deleted it while that epoch had no table grant, so no start needed the file, and the disk kept counting as intact.
 The epoch then got a table grant, and b1 crashed before its next stamp. That stamp still named the file, so the node was right to reject its disk.
 
-**Fix.** The injector marks such a disk as one that may be rejected, if the epoch has not ended. It records no loss of an incarnation, so the oracle excuses no lost write for it.
+**Fix.** The oracle accepts a rejection only while the disk's stamp names the deleted file, and its state needs that file (`needsDeletedOrphanLog`). The injector records no loss of an incarnation, so the oracle excuses no lost write for it.
+
+**The first fix was too wide.** It marked the disk as an old one. A model-written review found that this excused every later rejection of that disk, whatever its reason, and kept all further file faults away from the node.
+The seed fails at its commit, and passes there with the present rule.

@@ -19,6 +19,8 @@ type disk struct {
 	rejected []rejectedFiles
 	// intactIncarnations holds the replaced incarnations of which no fault has taken any entry from this disk.
 	intactIncarnations []uint64
+	// deletedOrphanEpoch is the last epoch whose orphan log a fault has deleted before that epoch's end, or 0.
+	deletedOrphanEpoch uint64
 	// skipsRandomFlushes lets a directed test rely on what a crash takes from the store.
 	skipsRandomFlushes bool
 }
