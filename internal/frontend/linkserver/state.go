@@ -48,7 +48,7 @@ func selectRouterState(state *metadata.State, user string) *metadata.State {
 	for _, member := range state.Members {
 		selected.Members = append(selected.Members, metadata.Member{
 			ID: member.ID, Name: member.Name, Role: member.Role, Joining: member.Joining,
-			ClientAddress: member.ClientAddress,
+			ClientAddress: member.GetDialableClientAddress(),
 		})
 	}
 	for _, reporter := range state.ListReporters() {
