@@ -18,7 +18,7 @@ one read took 1,405 ms, with 11,014 yields. Reads performed 4 of the leader's 8 
 | Disable file deletion except on a background goroutine | Pebble 2.1.7 does not export that |
 | **Pin the old version, and close the pin once the earlier reads have ended** | Chosen. It needs no timer, and files are removed a few milliseconds later instead of 250 |
 
-`kvstore/pebble_pins.go` uses the write buffer's `readTracker`, which now admits several waiters in turn. Its test holds a scan open for 300 ms after a compaction,
+`kvstore/pebble_pins.go` uses the write buffer's `readTracker`, whose waiters share its phases ([F408](bugs/f408-drain-behind-pins.md)). Its test holds a scan open for 300 ms after a compaction,
 and checks the stack of each eviction.
 
 One race remains inside Pebble: it releases its mutex between listing the obsolete files and taking that list, and a read that drops another replaced state in that interval takes it instead.

@@ -1,7 +1,6 @@
 package kvstore
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -14,20 +13,21 @@ import (
 // readPollInterval is the pause between two checks for the end of earlier reads.
 const readPollInterval = time.Millisecond
 
-// readTracker lets background work wait for the reads in progress, without delaying any read.
+// readTracker lets background work wait for the reads in progress, without delaying any read. Waiters share the
+// changes of phase, so each waits for at most two reads in series. Every compaction adds a waiter, and a drain must not
+// queue behind those. See journal/bugs/f408-drain-behind-pins.md.
 type readTracker struct {
-	// waitMutex admits one waiter at a time, because a phase may be reused only once its reads have ended.
-	waitMutex sync.Mutex
-	// phase, 0 or 1, selects the count of the reads that begin now.
-	phase  atomic.Uint32
+	// phase numbers the reads that begin now. It advances only once those of the previous phase have ended, so two
+	// counts suffice.
+	phase  atomic.Uint64
 	counts [2]atomic.Int32
 }
 
 // beginRead returns the argument of endRead.
-func (t *readTracker) beginRead() (phase uint32) {
+func (t *readTracker) beginRead() (phase uint64) {
 	for {
 		phase = t.phase.Load()
-		t.counts[phase].Add(1)
+		t.counts[phase%2].Add(1)
 		if t.phase.Load() == phase {
 			return phase
 		}
@@ -35,15 +35,19 @@ func (t *readTracker) beginRead() (phase uint32) {
 	}
 }
 
-func (t *readTracker) endRead(phase uint32) { t.counts[phase].Add(-1) }
+func (t *readTracker) endRead(phase uint64) { t.counts[phase%2].Add(-1) }
 
 // waitForReads returns once the reads that began before the call have ended.
 func (t *readTracker) waitForReads() {
-	t.waitMutex.Lock()
-	defer t.waitMutex.Unlock()
 	phase := t.phase.Load()
-	t.phase.Store(1 - phase)
-	for t.counts[phase].Load() > 0 {
+	t.waitForPreviousPhase(phase)
+	t.phase.CompareAndSwap(phase, phase+1) // Another waiter may have advanced it.
+	t.waitForPreviousPhase(phase + 1)
+}
+
+// waitForPreviousPhase returns once the reads before phase have ended. A later phase proves that too.
+func (t *readTracker) waitForPreviousPhase(phase uint64) {
+	for t.counts[(phase-1)%2].Load() > 0 && t.phase.Load() == phase {
 		time.Sleep(readPollInterval)
 	}
 }

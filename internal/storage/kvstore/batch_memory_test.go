@@ -2,6 +2,8 @@ package kvstore
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +30,34 @@ func TestBatchMemoryWaitsForTheFlushAndForEarlierReadsOnly(t *testing.T) {
 		defer tested.reads.endRead(tested.reads.beginRead())
 		tested.reads.endRead(earlier)
 		require.Equal(t, 100+pageBytes, cap(<-reused))
+	})
+}
+
+// The reads overlap, so that one is always in progress. Each compaction's pin is a waiter.
+func TestWaitersDoNotQueueBehindEachOther(t *testing.T) {
+	const readDuration, waiterCount = 100 * time.Millisecond, 50
+	synctest.Test(t, func(t *testing.T) {
+		var tracker readTracker
+		var group sync.WaitGroup
+		waits := make([]time.Duration, waiterCount)
+		for i := range 4 * waiterCount {
+			phase := tracker.beginRead()
+			group.Go(func() {
+				time.Sleep(readDuration)
+				tracker.endRead(phase)
+			})
+			if i < waiterCount {
+				group.Go(func() {
+					start := time.Now()
+					tracker.waitForReads()
+					waits[i] = time.Since(start)
+				})
+			}
+			time.Sleep(readDuration / 10)
+		}
+		group.Wait()
+		require.GreaterOrEqual(t, slices.Min(waits), readDuration, "the read that began just before the waiter")
+		require.LessOrEqual(t, slices.Max(waits), 2*(readDuration+readPollInterval))
 	})
 }
 
