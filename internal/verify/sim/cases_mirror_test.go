@@ -95,6 +95,21 @@ func TestWeakWritesContinueAfterAFailureOfTheMirror(t *testing.T) {
 	}
 }
 
+// The write's mirror fails together with the leader, so the list can have only what the second mirror was given.
+func TestMirrorOfAnAwaitListsOnlyThePosition(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	_, position := s.commitUnsafeWrite("a1", "first", "1")
+	s.killNodes("a2")
+	s.requireSuccess(s.startCall("a1", api.Request{Kind: api.KindAwait, Position: position, Scope: []byte("async")}))
+	s.destroyLeader()
+	list := s.declareLeaderLost()
+	require.False(t, list.Complete)
+	require.Len(t, list.Writes, 1)
+	require.Equal(t, position, list.Writes[0].Position)
+	require.Empty(t, list.Writes[0].Operations)
+}
+
 func TestReceiptOfTheLeadersOwnClientWaitsForAMirror(t *testing.T) {
 	s := newScenario(t, threeNodes)
 	heal := s.confineLog("a1")

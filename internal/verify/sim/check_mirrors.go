@@ -5,16 +5,18 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
 // mirrorLog holds what the messages show about the writes of gateways on the leader's machine.
 type mirrorLog struct {
-	// batches holds the indexes of each batch of writes that a leader has passed on.
-	batches map[mirroredBatch][]uint64
-	// mirrors holds the processes that have confirmed each write.
-	mirrors map[api.Position][]*process
+	// batches holds each batch of writes that a leader has passed on.
+	batches map[mirroredBatch][]mirroredWrite
+	// mirrors holds the processes that have confirmed each position, and operationMirrors those of them that were given
+	// its operations. The receipt of an AWAIT or an OUTCOME has none.
+	mirrors, operationMirrors map[api.Position][]*process
 	// delayedCalls holds a copy of each call with each receipt that its gateway had to delay. Its client may not have
 	// got that receipt.
 	delayedCalls []*call
@@ -26,8 +28,16 @@ type mirroredBatch struct {
 	stream          forward.StreamID
 }
 
+type mirroredWrite struct {
+	index         uint64
+	hasOperations bool
+}
+
 func newMirrorLog() mirrorLog {
-	return mirrorLog{batches: map[mirroredBatch][]uint64{}, mirrors: map[api.Position][]*process{}}
+	return mirrorLog{
+		batches: map[mirroredBatch][]mirroredWrite{},
+		mirrors: map[api.Position][]*process{}, operationMirrors: map[api.Position][]*process{},
+	}
 }
 
 // observeMirror follows each forward.Mirror that sender sends.
@@ -36,14 +46,18 @@ func (o *oracle) observeMirror(sender *process, channel host.Channel, payload []
 	o.checkError("decode the writes to mirror", err)
 	batch := mirroredBatch{message.Epoch, message.Sequence, message.Node, message.Stream}
 	for _, write := range message.Writes {
-		o.batches[batch] = append(o.batches[batch], write.Index)
+		record, _ := lostwrite.DecodeRecord(write.Record) // An AWAIT has no record.
+		o.batches[batch] = append(o.batches[batch], mirroredWrite{write.Index, len(record.Operations) > 0})
 	}
 	if channel != host.ChannelRequest {
 		return
 	}
-	for _, index := range o.batches[batch] {
-		position := api.Position{Epoch: message.Epoch, Index: index}
+	for _, write := range o.batches[batch] {
+		position := api.Position{Epoch: message.Epoch, Index: write.index}
 		o.mirrors[position] = append(o.mirrors[position], sender)
+		if write.hasOperations {
+			o.operationMirrors[position] = append(o.operationMirrors[position], sender)
+		}
 	}
 }
 
@@ -56,17 +70,13 @@ func (o *oracle) observeDelayedReceipt(c *call, batch *forward.ReplyBatch, respo
 	}
 }
 
-// listRetainers returns the processes that were given the write that c has acknowledged. Another gateway can have
-// mirrored the receipt of an AWAIT for that position, which lacks the write's operations.
+// listRetainers returns the processes that were given what c knows of the write that it has acknowledged.
 func (o *oracle) listRetainers(c *call) []*process {
-	position := c.Response.GetAcknowledged()
-	isMirrored := func(delayed *call) bool {
-		return delayed.Request.Kind == api.KindWrite && delayed.Response.GetAcknowledged() == position
+	mirrors := o.mirrors
+	if c.Request.Kind == api.KindWrite {
+		mirrors = o.operationMirrors
 	}
-	if c.Request.Kind == api.KindWrite && !slices.ContainsFunc(o.delayedCalls, isMirrored) {
-		return []*process{c.process}
-	}
-	return append([]*process{c.process}, o.mirrors[position]...)
+	return append([]*process{c.process}, mirrors[c.Response.GetAcknowledged()]...)
 }
 
 // hasRunningMirrors reports whether the write at position has been mirrored, and none of its mirrors has ended.
