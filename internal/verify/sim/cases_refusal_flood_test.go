@@ -38,3 +38,25 @@ func TestRefusalsForASlowReplicaLetItCatchUp(t *testing.T) {
 		})
 	}
 }
+
+// The floor of all waits only for a3, which is down, so each refusal logs a cancellation. They need three times the link
+// to a2, because their clients do not wait for replies. Without them every write under majority commits.
+func TestKnownBugF405CancellationsFillTheLinkOfTheLastReplica(t *testing.T) {
+	const interval, writesPerInterval = 10 * time.Millisecond, 30
+	s := newScenario(t, threeNodes)
+	s.killNodes("a3")
+	s.runFor(4 * time.Second)
+	t.Cleanup(s.network.limitBandwidth(s.findNode("a2"), 30_000))
+	var majorityWrites []*call
+	for step := range int(3 * time.Second / interval) {
+		for i := range writesPerInterval {
+			id := fmt.Sprint(step, "-", i)
+			s.startCall("a1", newIDWrite("", id, "all", newPut("bookings", id, "1")))
+		}
+		if step%10 == 0 {
+			majorityWrites = append(majorityWrites, s.startCall("a1", newWrite("majority", newPut("sailings", "k", "1"))))
+		}
+		s.runFor(interval)
+	}
+	require.True(t, slices.ContainsFunc(majorityWrites, func(c *call) bool { return c.isCompleted() && !c.hasSucceeded() }))
+}
