@@ -106,19 +106,17 @@ func TestPipelineContinuesInOrderAfterItsSlowReadIsRefused(t *testing.T) {
 	require.Zero(t, s.eventCounts["gateway_stream_reset"])
 }
 
-// The leader resets a stream that exceeds its bound of 32 MiB, and these connections submit 72.
+// The leader resets a stream that exceeds its bound of 32 MiB. Each connection may keep 4 MiB there.
 func TestManyWaitingConnectionsStayWithinTheLeadersBound(t *testing.T) {
 	s := newSlowReadScenario(t, newScenarioConfig(threeNodes))
-	sessions := make([]gateway.Session, 20)
-	for i := range sessions {
-		s.submitNeighbor(&sessions[i], newGet("bookings", slowKey))
-	}
 	value := strings.Repeat("v", 120<<10)
-	for range 30 {
-		for i := range sessions {
-			s.submitNeighbor(&sessions[i], newWrite("majority", newPut("bookings", fmt.Sprint(i), value)))
+	for i := range 12 {
+		session := new(gateway.Session)
+		s.submitNeighbor(session, newGet("bookings", slowKey))
+		for range 36 {
+			s.submitNeighbor(session, newWrite("majority", newPut("bookings", fmt.Sprint(i), value)))
 		}
-		s.runFor(20 * time.Millisecond)
+		s.runFor(50 * time.Millisecond)
 	}
 	for _, c := range s.neighborCalls {
 		s.requireSuccess(c)
