@@ -36,7 +36,6 @@ only a directed test notices.
 | `overwrite_bypasses_abort` | `apply_order` | OverwriteFollowsPredecessorOfAbortedWrite |
 | `dependents_are_suspended` | `apply_order` | none |
 | `copy_is_safe` | `progress` | ResumedWriteWaitsForItsCopy |
-| `resume_needs_step` | `floor` | UnmetWriteStaysSuspendedAfterItsPredecessorAborts |
 | `resume_ends_chain` | none | BusyKeyLeavesSuspension |
 | `abort_names_copy` | `no_effect` | none |
 | `visible_awaits_copy` | `receipt` | DependentsOfSuspendedWriteFollowIt |
@@ -118,7 +117,6 @@ only a directed test notices.
 | `copy_meets_rule_on_two_nodes` | none | ReceiptAwaitsASecondCopyOfAResumedWrite |
 | `successor_awaits_proof` | none | EpochStartsOnceTheHolderOfAHalfGrantHasCaughtUp |
 | `merge_awaits_proof` | none | TableIsFencedUntilItsSoleHolderHasCaughtUp |
-| `uncertain_sole_holder_fences` | none | TableIsFencedUntilItsSoleHolderHasCaughtUp |
 | `earlier_reports_are_proof` | none | ProofOutlastsAnEpochThatNeverStarted |
 | `repaired_log_is_proof` | none | WriteOutlivesARollbackOfItsDecisionBeforeARepair |
 | `epoch_start_resolves_inheritance` | none | WriteOutlivesARollbackOfItsOnlyDecision |
