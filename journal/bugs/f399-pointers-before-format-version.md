@@ -9,4 +9,6 @@ Release 0.4.0 would decode such a pointer as a row. I know no way to make it do 
 **Fix.** A batch whose progress record has an earlier version keeps its rows in Pebble. The decision is per batch, because a snapshot divides a drain.
 Rewriting the record in the drain was the alternative; it would have given that record two writers.
 
-**Test.** `TestNoPointerPrecedesItsFormatVersion`.
+My first fix missed `Import`, which copied the version of the backup's source. It now writes that of its own layout.
+
+**Tests.** `TestNoPointerPrecedesItsFormatVersion` and `TestImportWritesTheFormatVersionOfItsOwnLayout`.

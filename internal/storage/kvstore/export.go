@@ -1,6 +1,7 @@
 package kvstore
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 
@@ -136,6 +137,9 @@ func (s *Store) importPage(page []byte, tables TableFilter) error {
 				if isRowKey(key) && !tables.Includes(decodeTable(key)) {
 					return nil
 				}
+				if bytes.Equal(key, progressKey) {
+					return s.importProgress(changes, value)
+				}
 				changes.set(key, nil, value)
 				if !isRowKey(key) {
 					return nil
@@ -149,4 +153,15 @@ func (s *Store) importPage(page []byte, tables TableFilter) error {
 			})
 		})
 	})
+}
+
+// importProgress gives the record the format version of this store's layout, since an export has no pointers.
+func (s *Store) importProgress(changes batch, encoded []byte) error {
+	var imported progress
+	if err := imported.decode(encoded); err != nil {
+		return err
+	}
+	imported.mayHavePointers = s.separatesRows != nil && s.separatesRows()
+	changes.set(progressKey, imported.encode(), nil)
+	return nil
 }

@@ -327,3 +327,27 @@ func TestNoPointerPrecedesItsFormatVersion(t *testing.T) {
 	require.Equal(t, int64(3), getValueLog(s).GetTotals().RecordCount)
 	require.NoError(t, errors.Join(verifyRows(s, testValueBytes), s.Close()))
 }
+
+func TestImportWritesTheFormatVersionOfItsOwnLayout(t *testing.T) {
+	for _, isTargetSeparated := range []bool{false, true} {
+		openStore := func(isSeparated bool) *Store {
+			options := newTestOptions(emptyBallastFS{vfs.NewMem()})
+			options.SeparatesRows = func() bool { return isSeparated }
+			s, err := Open(testDirectory, options)
+			require.NoError(t, err)
+			return s
+		}
+		source, target := openStore(!isTargetSeparated), openStore(isTargetSeparated)
+		require.NoError(t, applyRows(source, 20, testValueBytes))
+		snapshot, err := source.OpenSnapshot()
+		require.NoError(t, err)
+		page, _, err := snapshot.ExportPage(ExportQuery{})
+		require.NoError(t, err)
+		require.NoError(t, target.Import(func(yield func([]byte, error) bool) { yield(page, nil) }, nil))
+		stored, err := readProgress(target.database)
+		require.NoError(t, err)
+		require.Equal(t, isTargetSeparated, stored.mayHavePointers)
+		require.Equal(t, isTargetSeparated, getValueLog(target).GetTotals().RecordCount > 0)
+		require.NoError(t, errors.Join(verifyRows(target, testValueBytes), source.Close(), target.Close()))
+	}
+}
