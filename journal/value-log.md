@@ -66,3 +66,5 @@ three intervals of 3 million writes.
 | | 2, 5 | 648, 672, 710 | 9.4, 8.5, 8.8 | 2.3, 2.6, 2.8 |
 
 The blob layout's backlog was growing, so its last figures understate. No run had reached a steady state.
+
+[An independent check](checks-0.5.0-value-log.md) found four bugs, and lists what it could not try.

@@ -100,3 +100,22 @@ func BenchmarkRecordTable(b *testing.B) {
 	b.ReportMetric(float64(time.Since(startTime).Nanoseconds())/lookupCount, "ns/op")
 	b.ReportMetric(100*float64(missCount)/lookupCount, "oldest-miss-%")
 }
+
+// The slots of a dropped table stay until the index is filled again.
+func TestIndexDoesNotGrowWithTheRowsOfDroppedTables(t *testing.T) {
+	const rowsPerTable = 3000
+	index, random := recordIndex{maxBucketCount: 1 << 20}, rand.New(rand.NewPCG(1, 0))
+	hashes, ids := make([]uint64, rowsPerTable), make([]uint64, rowsPerTable)
+	for table := range uint64(50) {
+		for i := range hashes {
+			hashes[i], ids[i] = random.Uint64(), table*rowsPerTable+uint64(i)+1
+		}
+		if index.setRecords(hashes, ids); index.needsGrowth(rowsPerTable) {
+			index.beginFill(index.newNextTable(rowsPerTable))
+			index.setRecords(hashes, ids)
+			index.endFill()
+			require.False(t, index.needsGrowth(rowsPerTable))
+		}
+	}
+	require.LessOrEqual(t, recordsPerBucket*len(index.current.Load().buckets), 3*rowsPerTable)
+}

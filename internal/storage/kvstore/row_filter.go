@@ -95,7 +95,7 @@ func (f *rowFilter) buildOnRequest(ctx context.Context) {
 		}
 		var table *recordTable
 		if recordCount := f.log.GetTotals().RecordCount; f.records.needsGrowth(recordCount) {
-			table = f.records.newLargerTable(recordCount)
+			table = f.records.newNextTable(recordCount)
 		} else if complete := f.complete.Load(); complete != nil && complete.keyCount.Load() < f.rebuildKeyCount {
 			continue
 		}
