@@ -15,9 +15,8 @@ and each start therefore took up to 64 MiB from the retention.
 | Count only used bytes | A node that restarts in a loop would fill its disk with nearly empty files |
 | Count used bytes, and the unused ones beyond 8 segments | Chosen. The log takes at most 512 MiB more than before |
 
-**Fix.** `Trim` counts as the last row says. Recovery finds the last record of each sealed segment by reading it backward in windows of 256 KiB,
-and stops once it has seen 8 segments of unused bytes. The time that this adds to a start was not measured.
+**Fix.** `Trim` counts as the last row says. Recovery first searched each sealed segment backward for its last record. [F416](f416-start-reads-sealed-segments.md) removed that search.
 
 **What remains.** After more than 8 starts within one retention, each further one can again shorten the log by up to 64 MiB.
 
-**Tests.** `TestRestartsDoNotShortenTheRetainedLog` fails without the fix. The other two in `trim_test.go` check the bound on the size.
+**Tests.** `TestRestartsDoNotShortenTheRetainedLog` fails without the fix. The others in `trim_test.go` check the bound on the size.

@@ -9,8 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
-// recoverFiles loads the directory and starts the allocator. It reads two blocks and the end of each segment,
-// and all of the tail and the spare. It needs no free space.
+// recoverFiles loads the directory and starts the allocator. It reads two blocks of each segment, and
+// all of the tail and the spare. It needs no free space.
 func (l *Log) recoverFiles() error {
 	d := l.directory
 	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
@@ -27,9 +27,6 @@ func (l *Log) recoverFiles() error {
 	sequences := slices.Sorted(slices.Values(files[segmentExtension]))
 	unused, err := l.recoverSegments(sequences)
 	if err != nil {
-		return err
-	}
-	if err := l.measureSealedSegments(); err != nil {
 		return err
 	}
 	if err := l.recoverTornEpoch(files[tornExtension], unused); err != nil {

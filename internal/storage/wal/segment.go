@@ -36,7 +36,8 @@ type segment struct {
 	fileHeader
 	path      string
 	fileBytes int64
-	// usedBytes is the end of the last record. It differs from end in a segment that was already sealed at recovery.
+	// usedBytes is the end of the last record. No header stores it, so it is 0 in a segment that was already sealed at
+	// recovery. Trim then retains more, within the limit of maxUnusedSegmentCount.
 	usedBytes int64
 	// allocatedBytes is the header's end as recovery found it. A shorter file was truncated.
 	allocatedBytes   int64

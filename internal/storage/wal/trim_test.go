@@ -2,9 +2,11 @@ package wal
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -14,19 +16,13 @@ func TestRestartsDoNotShortenTheRetainedLog(t *testing.T) {
 	const segmentBytes = 8 * minReadBytes
 	options := Options{FS: vfs.NewMem(), FirstSegmentBytes: segmentBytes, SegmentBytes: segmentBytes}
 	var expected []logentry.Frame
-	var usedBytes []int64
-	// The largest values give records that are longer than a window of findLastRecordEnd.
 	for _, maxValueBytes := range []int{100, minReadBytes, 3000, 100, 2 * minReadBytes, 100} {
 		log := openLog(t, "/log", options)
 		expected = append(expected, appendFrames(t, log, 2, maxValueBytes)...)
-		for i, expectedBytes := range usedBytes {
-			require.Equal(t, expectedBytes, log.segments[i].usedBytes, "segment %d", i)
-		}
 		_, err := log.Trim(math.MaxUint64, segmentBytes)
 		require.NoError(t, err)
 		require.True(t, areSameFrames(expected, readAllFrames(t, log)), "the log starts at %s", log.segments[0].base)
 		require.NoError(t, log.Close())
-		usedBytes = append(usedBytes, log.getTail().end)
 	}
 }
 
@@ -52,5 +48,42 @@ func TestRepeatedTruncationsKeepTheLogsSizeBounded(t *testing.T) {
 		_, err := log.Trim(math.MaxUint64, retainBytes)
 		require.NoError(t, err)
 		require.LessOrEqual(t, log.GetSize(), retainBytes+log.getMaxUnusedBytes()+2*testSegmentBytes)
+	}
+}
+
+// F416: a scan for the last record would read all of a nearly empty segment, and its errors would stop the start.
+func TestOpenReadsOnlyTheHeadersOfSealedSegments(t *testing.T) {
+	const segmentBytes = 8 * minReadBytes
+	fs := newHookedFS(vfs.NewMem())
+	options := Options{FS: fs, FirstSegmentBytes: segmentBytes, SegmentBytes: segmentBytes}
+	var paths []string
+	for range 4 {
+		log := openLog(t, "/log", options)
+		appendFrames(t, log, 2, 100)
+		require.NoError(t, log.Close())
+		paths = append(paths, log.getTail().path)
+	}
+	sealedPaths := paths[:len(paths)-1]
+	fs.setHook(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Offset >= 2*blockBytes &&
+			slices.Contains(sealedPaths, operation.Path) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})
+	require.Len(t, openLog(t, "/log", options).segments, len(paths))
+}
+
+func TestSegmentsOfEarlierRunsAreTrimmedOnceNewFramesFillTheRetention(t *testing.T) {
+	const retainBytes = 2 * testSegmentBytes
+	options := getTestOptions(vfs.NewMem())
+	for range 3 {
+		log := openLog(t, "/log", options)
+		appendFrames(t, log, 50, 100) // Each append takes a block.
+		_, err := log.Trim(math.MaxUint64, retainBytes)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, log.GetSize(), int64(retainBytes))
+		require.LessOrEqual(t, log.GetSize(), int64(retainBytes+2*testSegmentBytes))
+		require.NoError(t, log.Close())
 	}
 }
