@@ -15,8 +15,9 @@ type successorCheck struct {
 	*localNode
 	network *network
 
-	// received is the leader's last query, which is valid until receivedUntil.
+	// received is the leader's last query, which is valid in receivedEpoch until receivedUntil.
 	received      metadata.SuccessorQuery
+	receivedEpoch uint64
 	receivedUntil host.Time
 	queryAt       host.Time
 	// passedUntil holds, on the leader, the end of each node's last positive answer.
@@ -39,7 +40,8 @@ func (c *successorCheck) receiveMessage(from api.NodeID, m *message) {
 	case c.latest.State == nil || m.epoch != c.latest.State.Epoch:
 	case m.kind == kindSuccessorReply:
 		c.passedUntil[from] = validUntil
-	default:
+	case from == c.latest.State.Leader: // A former leader repeats its query until its engine has seen the new epoch.
+		c.receivedEpoch = m.epoch
 		c.received, c.receivedUntil = metadata.SuccessorQuery{Nodes: api.NodeSet(m.value), LogRate: m.logRate}, validUntil
 		if c.logReport.PassesSuccessorCheck {
 			c.network.sendDirect(from, message{kind: kindSuccessorReply, epoch: m.epoch})
@@ -48,7 +50,7 @@ func (c *successorCheck) receiveMessage(from api.NodeID, m *message) {
 }
 
 func (c *successorCheck) fillView(view *metadata.View) {
-	if c.now < c.receivedUntil {
+	if c.now < c.receivedUntil && c.receivedEpoch == view.State.Epoch {
 		view.SuccessorQuery = c.received
 	}
 	for node := range c.logReport.SuccessorQuery.Nodes.All() {

@@ -7,11 +7,13 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
 	// passageProbeInterval separates the probes of a query without a rate.
-	passageProbeInterval = time.Second
+	passageProbeInterval  = time.Second
+	passageAnswerLifetime = 2 * passageProbeInterval
 	// The probes of a query with a rate carry rateProbeDuration of the log, and must be answered within that time. They
 	// load links that may be full already, so they are rateProbeInterval apart.
 	rateProbeDuration, rateProbeInterval = time.Second, 30 * time.Second
@@ -26,36 +28,46 @@ const (
 // the connections that it would need as their leader. It passes once a majority has answered on all of them. All nodes
 // probe at the same time, so each link carries one copy of the log in each direction, as with relays.
 type successorCheck struct {
-	// probedAt is the time of the last probes, and hasRate says that their query had a rate.
-	probedAt host.Time
-	hasRate  bool
-	// logAnswers and gatewayAnswers hold the time until which each node's last answer counts.
-	logAnswers, gatewayAnswers [api.MaxMembers]host.Time
+	// passageProbedAt and rateProbedAt are the times of the last probes of a query without a rate, and with one.
+	passageProbedAt, rateProbedAt host.Time
+	// These hold the time until which each node's last answer counts. Only rateAnswers counts for a query with a rate.
+	// It lasts too long to show that the log still passes, so a query without a rate needs the other two.
+	logAnswers, gatewayAnswers, rateAnswers [api.MaxMembers]host.Time
 }
 
-func getProbeInterval(hasRate bool) time.Duration {
-	if hasRate {
-		return rateProbeInterval
+// recordLogAnswer takes an answer on the log's connections, which does not say which probe it follows. Like a gateway's
+// answer, it counts until that of the next probe is overdue.
+func (c *successorCheck) recordLogAnswer(now host.Time, from api.NodeID) {
+	c.logAnswers[from] = now + passageAnswerLifetime
+	if c.rateProbedAt > c.passageProbedAt && now-c.rateProbedAt <= rateProbeDuration {
+		c.rateAnswers[from] = now + rateProbeInterval + rateProbeDuration
 	}
-	return passageProbeInterval
 }
 
-// recordAnswer keeps an answer in time valid until that of the next probe is overdue.
-func (c *successorCheck) recordAnswer(now host.Time, validUntil *host.Time) {
-	if !c.hasRate || now-c.probedAt <= rateProbeDuration {
-		*validUntil = now + getProbeInterval(c.hasRate) + rateProbeDuration
+// getProbeTime returns the earliest time for the next probes. Those of one kind wait for the answers to the other kind.
+func (c *successorCheck) getProbeTime(hasRate bool) (probeAt host.Time) {
+	if probedAt := max(c.passageProbedAt, c.rateProbedAt); probedAt != 0 {
+		probeAt = probedAt + passageProbeInterval
 	}
+	if hasRate && c.rateProbedAt != 0 {
+		probeAt = max(probeAt, c.rateProbedAt+rateProbeInterval)
+	}
+	return probeAt
 }
 
 // advanceSuccessorCheck sends the probes that are due.
 func (e *Engine) advanceSuccessorCheck(now host.Time) (deadline host.Time) {
 	c, query := &e.successorCheck, e.view.SuccessorQuery
-	peers, interval := query.Nodes.Without(e.view.Self), getProbeInterval(query.LogRate > 0)
+	peers, hasRate := query.Nodes.Without(e.view.Self), query.LogRate > 0
 	if peers == 0 {
 		return math.MaxInt64
 	}
-	if c.probedAt == 0 || now >= c.probedAt+interval {
-		c.probedAt, c.hasRate = now, query.LogRate > 0
+	if now >= c.getProbeTime(hasRate) {
+		if hasRate {
+			c.rateProbedAt = now
+		} else {
+			c.passageProbedAt = now
+		}
 		encodeProbe := func(byteCount float64) []byte {
 			byteCount = min(max(byteCount, pathProbeBytes), maxRateProbeBytes)
 			return forward.EncodePathProbe(forward.PathProbe{Epoch: e.view.State.Epoch, PaddingBytes: int(byteCount)})
@@ -65,24 +77,32 @@ func (e *Engine) advanceSuccessorCheck(now host.Time) (deadline host.Time) {
 		for node := range peers.All() {
 			e.host.Send(node, host.ChannelReplication, logProbe)
 			// A query with a rate concerns only the log, and its links have no capacity to spare.
-			if !c.hasRate {
+			if !hasRate {
 				e.host.Send(node, host.ChannelReply, gatewayProbe)
 			}
 		}
 	}
-	return c.probedAt + interval
+	return c.getProbeTime(hasRate)
+}
+
+// selectReached returns the nodes of query whose answers count for it.
+func (c *successorCheck) selectReached(now host.Time, query metadata.SuccessorQuery) (reached api.NodeSet) {
+	for node := range query.Nodes.All() {
+		validUntil := min(c.logAnswers[node], c.gatewayAnswers[node])
+		if query.LogRate > 0 {
+			validUntil = c.rateAnswers[node]
+		}
+		if now < validUntil {
+			reached = reached.With(node)
+		}
+	}
+	return reached
 }
 
 // passesSuccessorCheck returns metadata.LogReport.PassesSuccessorCheck.
 func (e *Engine) passesSuccessorCheck(now host.Time) bool {
-	c, nodes := &e.successorCheck, e.view.SuccessorQuery.Nodes
-	reached := api.NodeSet(0).With(e.view.Self)
-	for node := range nodes.All() {
-		if now < c.logAnswers[node] && (c.hasRate || now < c.gatewayAnswers[node]) {
-			reached = reached.With(node)
-		}
-	}
-	return nodes != 0 && isDataMajority(e.view.State, reached)
+	query := e.view.SuccessorQuery
+	return query.Nodes != 0 && isDataMajority(e.view.State, e.successorCheck.selectReached(now, query).With(e.view.Self))
 }
 
 // receivePathProbe takes a probe that a gateway has returned, or one of the log's connections. Only small confirmations
@@ -94,11 +114,11 @@ func (e *Engine) receivePathProbe(from api.NodeID, channel host.Channel, payload
 	case channel == host.ChannelReplication && probe.PaddingBytes > 0:
 		e.host.Send(from, channel, forward.EncodePathProbe(forward.PathProbe{Epoch: probe.Epoch}))
 	case channel == host.ChannelReplication:
-		e.successorCheck.recordAnswer(now, &e.successorCheck.logAnswers[from])
+		e.successorCheck.recordLogAnswer(now, from)
 	case e.leader != nil:
 		e.leader.paths.recordSuccess(now, from)
 	default:
-		e.successorCheck.recordAnswer(now, &e.successorCheck.gatewayAnswers[from])
+		e.successorCheck.gatewayAnswers[from] = now + passageAnswerLifetime
 	}
 	return err
 }

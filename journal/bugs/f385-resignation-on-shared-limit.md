@@ -20,7 +20,7 @@ Nine nodes in the simulator, 6,201 `majority` writes in 60 s, three seeds. Each 
 | All uplinks 1.5 | 3,455 to 4,774 | 2,771 to 3,178; 2 to 3 | 2,574 to 3,387; 1 to 2 |
 | The leader 0.8, the others 3 | 536 to 773 | 5,807 to 5,884; 1 | 5,844 to 5,859; 1 |
 
-The first version probed every 10 s, and the gateways' connections too. It held no election in the first row either, but its probes took 30% of the writes. They are now 30 s apart.
+The first version probed every 10 s, and the gateways' connections too. It held no election in the first row either, but its probes took 30% of the writes. They are now 30 s apart, within one epoch ([F417](f417-stale-successor-answers.md)).
 
 **What remains.** Equal links that carry the log once, but not with the overhead of relays, still pass. Twice the rate would exclude them, and was not built: a successor that is wrongly refused costs 5,000 writes in this table, and a needless election about 1,000.
 Links so slow that the log stands still for 1.5 s count as blocked, and get the check without a rate. A probe has at most 4 MiB, so the check is lenient above that many bytes a second for each peer.

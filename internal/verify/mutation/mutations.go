@@ -380,6 +380,7 @@ var mutations = []mutation{
 	{"stall_names_affected_node", "engine/stall.go", "candidates != followers", "false"},
 	{"stall_needs_checked_successor", "engine/stall.go", "view.CheckedSuccessors & followers", "followers"},
 	{"successor_carries_the_log", "engine/stall.go", "uint64(l.logStall.peakAppendRate)", "0"},
+	{"successor_check_ends_with_epoch", "engine/engine.go", "e.successorCheck = successorCheck{}", ""},
 	{"stall_outlasts_shared_fault", "engine/stall.go", "s.resignAt = now + stallTimeout", ""},
 	{"small_requests_replace_no_probe", "engine/pathcheck.go", "batch.bytes >= pathProbeBytes", "len(batch.Requests) > 0"},
 	{"stalled_node_avoids_leading", "engine/stall.go", "l.engine.unfitUntil = now + stalledUnfitDuration", ""},

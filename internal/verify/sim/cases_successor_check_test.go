@@ -116,3 +116,61 @@ func TestLeaderStaysIfNoSuccessorCarriesTheLog(t *testing.T) {
 		})
 	}
 }
+
+// F417: the replicas have passed the check of the previous leader, before the fault began.
+func TestAnswersOfAnEarlierSuccessorCheckDoNotHideABlockedLog(t *testing.T) {
+	s := startStallScenario(t, topology{1, 5, false}, "majority")
+	s.commitWrite("majority", newPut("sailings", "k", "1"))
+	heal := s.network.limitUplink(s.findLeader(), 0.8*writeRate)
+	leader := s.requireOneReplacement(10 * time.Second)
+	heal()
+	s.dropMessages(matchChannels(matchDistinctNodes, host.ChannelReplication))
+	_, leaders := s.observeWrites(7 * time.Second)
+	require.Empty(t, leaders)
+	s.requireSuccess(s.startCall(leader, newGet("sailings", "k")))
+}
+
+// F417: the replicas' links carried the log when the previous leader asked, but no longer do.
+func TestAnswersOfAnEarlierSuccessorCheckDoNotHideSlowLinks(t *testing.T) {
+	s := startStallScenario(t, topology{1, 5, false}, "majority")
+	s.network.limitUplink(s.findLeader(), 0.8*writeRate)
+	s.requireOneReplacement(8 * time.Second)
+	for _, n := range s.listMembers((*node).isDataNode) {
+		s.network.limitUplink(n, 0.9*writeRate)
+	}
+	s.gateway = s.findLeader().name // A limit on another gateway's uplink would lower the write rate.
+	_, leaders := s.observeWrites(25 * time.Second)
+	require.Empty(t, leaders)
+	require.Less(t, s.countSuccesses(), len(s.calls)*9/10)
+}
+
+// The check takes several round trips, each of which is longer than half of the default lease.
+func TestSuccessorCheckPassesBetweenDistantGroups(t *testing.T) {
+	for _, fault := range []string{"log", "requests"} {
+		t.Run(fault, func(t *testing.T) {
+			config := newLoadConfig(topology{3, 1, false})
+			config.groupDelay = 125 * time.Millisecond
+			s := startLoadScenario(t, config, "c1", "majority")
+			s.runFor(4 * time.Second)
+			sideFaults[fault](s, newNodeSet(s.findLeader()))
+			_, leaders := s.observeWrites(2 * maxStallGap)
+			require.Len(t, leaders, 1)
+			require.NotEqual(t, "a1", leaders[0])
+			s.commitWrite("majority", newPut("sailings", "k", "1"))
+		})
+	}
+}
+
+// The kills range from before the first query until after the election.
+func TestFailureOfACandidateDuringTheSuccessorCheck(t *testing.T) {
+	for delay := 2900 * time.Millisecond; delay <= 3300*time.Millisecond; delay += 100 * time.Millisecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			s := startStallScenario(t, topology{1, 5, false}, "majority")
+			s.confineLog("a1")
+			s.schedule(delay, func() { s.killNodes("a2") })
+			longestGap, leaders := s.observeWrites(8 * time.Second)
+			require.Less(t, longestGap, maxStallGap)
+			require.NotContains(t, leaders, "a1")
+		})
+	}
+}
