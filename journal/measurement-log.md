@@ -14,7 +14,7 @@
 
 ## Cost of 0.4.0
 
-The three loads of [the table](../docs/results.md#cost-of-040) ran at 377b15ed, 36b567e1 and 280abcb9, against e33ed9af. An earlier set of the first load, at 280abcb9, says more about steal than about either release:
+The three loads of [the table](#the-published-comparison-of-040-with-030) ran at 377b15ed, 36b567e1 and 280abcb9, against e33ed9af. An earlier set of the first load, at 280abcb9, says more about steal than about either release:
 
 | | 0.4.0 | 0.3.0 |
 |---|---|---|
@@ -707,3 +707,27 @@ two that stayed down. Writes stopped for 6.7 s, the restart included.
 At commit c20ad1e, on [separate machines](../docs/results.md#separate-machines) with TLS, a run of 150 s violated no promise in 4.9 million replies, at 17,200
 receipts/s (seed 1249676851). It had 2% packet loss with reordering, the leader's machine destroyed and replaced, power loss on all ten nodes
 within one second, and a partitioned group. The longest write gap, 4.3 s, was the power loss with its restart.
+
+## The published comparison of 0.4.0 with 0.3.0
+
+0.3.0 alternated with 0.4.0 on one otherwise idle machine, with nine data nodes and a witness: `quorate bench run` against `quorate dev --no-proxy`. The first load has six routers,
+and `--rate 40000 --burst 90000@8s+8s`; the others have two routers and `--keys 100000`. Peaks and distances between groups were not measured.
+Every answer check passed. Requests failed only in the run marked ∞, which had 26% steal. In [another set](#cost-of-040) of the first load, both releases refused writes under heavy steal.
+
+| Load | Measure | 0.4.0 | 0.3.0 |
+|---|---|---|---|
+| `strict`, 40,000 writes/s with 8 s at 90,000, 60,000 connections, 24 s | p50 | **7.0, 9.1, 8.1** | 28.9, 6.9, 6.9 |
+| | p99 | 19, 27, 28 | ∞, 24, 38 |
+| | Strict, % | 99.98, 98.97, 99.00 | 63.84, 99.27, 98.56 |
+| | Busy cores | **15.3, 14.8, 15.5** | 13.2, 14.1, 14.3 |
+| `strict`, 40,000 writes/s, 6,000 connections, 15 s | p50 | **6.1, 7.5, 7.1** | 5.8, 5.3, 6.3 |
+| | p99 | **14.2, 17.7, 16.6** | 13.6, 11.9, 14.2 |
+| `group_strict`, 10,000 writes/s, 1,000 connections, 6 s | p50 | **6.8, 6.6, 6.1** | 5.6, 5.3, 5.0 |
+| | p99 | 12.0, 11.7, 10.6 | 23.3, 10.5, 10.2 |
+
+In the simulator, with 30 ms between groups, a `group_strict` write takes up to 33.9 ms instead of under 7.5.
+
+## The first build of 0.5.0
+
+`docs/results.md` has the runs of 729b04b4 against bbe9588a. The commit has final errors, the pinned versions and requests that pass a slow read, but not the batched reads. Their gains were not
+separated. The first run of 0.4.0 had 6.6% steal, and p99s of up to 1,147 ms in 100 ms intervals far from either fault. No run of 729b04b4 had an interval above 58 ms away from the leader's death. Each run had one election after the first, so no leader resigned needlessly at the full rate.

@@ -68,3 +68,26 @@ three intervals of 3 million writes.
 The blob layout's backlog was growing, so its last figures understate. No run had reached a steady state.
 
 [An independent check](checks-0.5.0-value-log.md) found four bugs, and lists what it could not try.
+
+## Against the blob layout
+
+[The results](../docs/results.md#the-value-log) have both comparisons: three nodes at 5a71f098, and one store at 877f6f12. They precede the fixes of [the independent check](checks-0.5.0-value-log.md).
+
+- **The refusals after a handover are a cold successor.** With blob files, the typical 100 ms interval had a p99 of 23 to 48 ms, and each run's worst window, 672 ms or more, came with `prefetch` at 60 to 127 ms in the slowest 1%.
+  In two of the runs the timeline puts it at the switchover. With the value log, the successor's index is already filled, and no window exceeded 49 ms. That the cause is the successor's caches is my inference.
+- **A cold read costs a tenth,** and the machine's CPU per write fell by a third. I did not separate the index's share from that of the batched reads; [their entry](batched-reads.md) has serial reads of the value log at 41 to 58 µs.
+- **A scan in key order is 3.7 times slower,** because each row is a read. At 160,000 rows a second, one pass over 2 billion rows takes 3.5 hours on one goroutine. Backups, exports and digests pay that.
+- **The store is larger:** 5.7 to 5.9 GB against 5.0 to 5.2 at the end. It had not levelled off.
+- The write CPU misses 8 µs. It includes the readers' garbage collection and scheduling, since the load without reads took 7.5 to 8.9.
+- The kernel's log showed one process killed for memory during the preloads or the first run. The blob layout's first run needed 66 s to start, against 4 to 7 for all others, so it was probably one of those nodes.
+
+## Before it can be the default
+
+| | |
+|---|---|
+| A run in which the garbage reaches its limit | No run has shown the steady cost of collection, or that one goroutine's census keeps up at 100 GB of keys. The collector applies no backpressure |
+| Small data | The main job has not been compared on it |
+| One memory budget | The index, the block indexes and the census's filter come on top of caches that were sized without them |
+| Converting old rows | A row moves only when it is next written. The others stay readable, at the old cost |
+| Faster scans | A version beside the pointer would let an incremental backup skip unchanged rows, and a checksum beside it would let a digest read no record |
+| Hints | They stay until the leader has made its own reads at the full rate |

@@ -18,3 +18,6 @@ On real processes the three scopes then had medians of 34.6 to 36.9 ms, and no b
 **Cost.** After a stall of the confirmations, a weak write may wait for a majority for that much longer, for about a second. A table with `grant_threshold` 0 still has a grant whenever a weak write waits, because that is the purpose of the value.
 
 **Tests.** `TestWeakScopeBetweenDistantGroupsFencesNothing`, `TestWeakScopeGetsAGrantWithTrustedClocks` and `TestWeakScopeGetsAGrantWhileADistantMajorityIsSlow` in the simulator.
+
+`TestWeakRulesDoNotWaitForOtherGroups` expected receipts from the leader's group alone, 30 ms from the others, without `trust_clocks`. Those are the grants that saved nothing, so it failed with this fix.
+It now sets `trust_clocks`, with the same assertions.

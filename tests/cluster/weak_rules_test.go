@@ -120,8 +120,9 @@ func TestDestroyedLeaderLosesExactlyTheReportedWrites(t *testing.T) {
 	assert.Equal(t, f.replicated.Position, f.getItem("events", "replicated").Version)
 }
 
+// Without trust_clocks, a weak write first waits for a majority's answer, so the leader takes no table grant for it.
 func TestWeakRulesDoNotWaitForOtherGroups(t *testing.T) {
-	f := startFixture(t, devcluster.Options{GroupRoundTrip: 30 * time.Millisecond})
+	f := startFixture(t, devcluster.Options{GroupRoundTrip: 30 * time.Millisecond, Settings: []string{"trust_clocks=true"}})
 	gateway := f.connectClient(f.waitUntilHealthy())
 	for _, scope := range []string{"group_strict", "any_two", "async"} {
 		f.waitForReceipt(gateway, "bookings", scope, func(receipt client.Receipt) bool {
