@@ -8,7 +8,7 @@ A model that had written none of these fixes reviewed them. Each run was made on
 |---|---|---|
 | F387 | [F403](bugs/f403-other-answers-hide-a-late-mirror.md), fixed | Asking what had relied on the order of the one connection |
 | F376 | [F404](bugs/f404-wildcard-client-address-without-a-mirror.md), fixed | Listing the forms that a client address can have |
-| F358 | [F405](bugs/f405-cancellations-fill-another-replicas-link.md), open | Slowing a replica for which the refused floor does not wait |
+| F358 | [F405](bugs/f405-cancellations-fill-another-replicas-link.md), fixed | Slowing a replica for which the refused floor does not wait |
 | [F378](bugs/f378-deleted-orphan-log-counted-as-intact.md) | It had weakened the oracle and the injector, and is replaced | Reading every use of `hasOldDisk` |
 
 ## What held when run

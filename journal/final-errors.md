@@ -33,11 +33,12 @@ requests behind a deferred read, and the gateway resends only those that were su
 A refusal is how the leader sheds load, so its cancellation must not add to that load. The leader logs one only if it would admit a write that commits at the safe index:
 not for overload, not with a full disk, and not while the monitor finds the scope `majority` unreachable. A repeat under the same ID logs nothing either.
 Nor does a refusal whose floor waits for a replica that runs but lags: that omission was [F358](bugs/f358-cancellations-starve-a-slow-replica.md).
+A congestion window limits the cancellations that no majority has confirmed, which fixed [F405](bugs/f405-cancellations-fill-another-replicas-link.md).
 
 | Option | Why not |
 |---|---|
 | Log until an outcome record is overdue, as conflicts do | For 2 s every refusal would be logged, and would wait 2 s for an error without its cause |
-| A fixed rate of cancellations | With one replica down, all writes under `all` are refused at their full rate, and each should say so. Admission's credits already bound the rate, as they do for the writes that these entries replace |
+| A fixed rate of cancellations | With one replica down, all writes under `all` are refused at their full rate, and each should say so. The guess that admission's credits bound the rate enough was wrong (F405) |
 | Only the scope `majority` decides | A wrong guess. `TestImageFromBeforeAnAnsweredOutcomeIsRejected` showed that one of two data nodes, serving alone, then never answers `ABORTED`. A second log grant now counts too |
 
 ## Fences and lost writes

@@ -46,8 +46,10 @@ func (t *Tracker) HasOverdueOutcome() bool { return t.outcomes.overdueCount > 0 
 
 // resolveOutcomes commits the outcome records that are traced, and refuses the requests that wait for overdue ones.
 func (t *Tracker) resolveOutcomes() {
+	tracedIndex := t.grants.GetTracedIndex()
+	t.RefusalWindow.update(t.now, tracedIndex)
 	q := &t.outcomes
-	for q.records.Len() > 0 && q.records.Front().Index <= t.grants.GetTracedIndex() {
+	for q.records.Len() > 0 && q.records.Front().Index <= tracedIndex {
 		t.setMet(q.records.PopFront())
 		q.overdueCount = max(q.overdueCount-1, 0)
 	}

@@ -55,6 +55,9 @@ const (
 //
 // decision.go, suspension.go, overwrites.go and outcomes.go each explain one kind of blocker or record.
 type Tracker struct {
+	// RefusalWindow is filled by the sequencer, and emptied as the traced index advances.
+	RefusalWindow RefusalWindow
+
 	// WaitingCount is the number of requests that have not been answered.
 	WaitingCount int
 	// FailedWriteCount counts the writes that have timed out, or that were refused because too few nodes confirm.

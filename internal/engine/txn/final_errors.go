@@ -41,7 +41,7 @@ func (s *Sequencer) refuseWrite(r *prefetchedRequest, writeScope *commit.Scope, 
 		return cause
 	case !s.caller.NeedsFinalError && !isUnresolved(s.findAttempt(r)):
 		return cause.MarkAllAttempts()
-	case !s.caller.NeedsFinalError || isShed(r, writeScope, cause) || !s.admitsCancellation() || s.isListedAsLost(r):
+	case !s.caller.NeedsFinalError || s.isShed(r, writeScope, cause) || !s.admitsCancellation() || s.isListedAsLost(r):
 		s.host.CountEvent("refusal_not_final")
 		return cause
 	}
@@ -49,14 +49,18 @@ func (s *Sequencer) refuseWrite(r *prefetchedRequest, writeScope *commit.Scope, 
 	s.dependencies, s.predecessors = s.dependencies[:0], s.predecessors[:0]
 	s.host.CountEvent("final_error_logged")
 	record := s.logOutcome(logentry.Entry{Kind: logentry.KindCancel, ID: r.key})
+	if !r.CancelsID {
+		s.tracker.RefusalWindow.Add(s.now, record.Index)
+	}
 	return s.answerAfterOutcome(record, &api.Response{Error: cause.MarkAllAttempts()})
 }
 
-// isShed reports whether the refusal of r relieves the leader or a lagging replica. A refusal returns at once, so its
-// clients could otherwise log cancellations faster than that replica receives them, and it would never catch up. The
-// cancellations after aborts are no more than the writes that were admitted.
-func isShed(r *prefetchedRequest, writeScope *commit.Scope, cause *api.Error) bool {
-	return cause.IsOverload() || (writeScope != nil && writeScope.Monitor.IsBacklogged && !r.CancelsID)
+// isShed reports whether the refusal of r relieves the leader, a lagging replica or the majority's links. Its clients
+// could otherwise log cancellations faster than a replica receives them. The window protects only the majority, because
+// a refusal waits for no other replica. The cancellations after aborts are no more than the writes that were admitted.
+func (s *Sequencer) isShed(r *prefetchedRequest, writeScope *commit.Scope, cause *api.Error) bool {
+	isBacklogged := writeScope != nil && writeScope.Monitor.IsBacklogged
+	return cause.IsOverload() || (!r.CancelsID && (isBacklogged || s.tracker.RefusalWindow.IsFull(s.now)))
 }
 
 // admitsCancellation reports whether the leader would admit a write that commits at the safe index. Otherwise a

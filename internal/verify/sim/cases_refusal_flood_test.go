@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // The link to a3 carries less than the cancellations of the refused writes would need (F358). Without any
@@ -39,16 +41,16 @@ func TestRefusalsForASlowReplicaLetItCatchUp(t *testing.T) {
 	}
 }
 
-// The floor of all waits only for a3, which is down, so each refusal logs a cancellation. They need three times the link
-// to a2, because their clients do not wait for replies. Without them every write under majority commits.
-func TestKnownBugF405CancellationsFillTheLinkOfTheLastReplica(t *testing.T) {
+// The floor of all waits only for a3, which is down. The cancellations of all refusals would need three times the link
+// to a2, because their clients do not wait for replies (F405).
+func TestRefusalsLeaveTheLinkOfTheLastReplicaToOtherWrites(t *testing.T) {
 	const interval, writesPerInterval = 10 * time.Millisecond, 30
 	s := newScenario(t, threeNodes)
 	s.killNodes("a3")
 	s.runFor(4 * time.Second)
 	t.Cleanup(s.network.limitBandwidth(s.findNode("a2"), 30_000))
 	var majorityWrites []*call
-	for step := range int(3 * time.Second / interval) {
+	for step := range int(6 * time.Second / interval) {
 		for i := range writesPerInterval {
 			id := fmt.Sprint(step, "-", i)
 			s.startCall("a1", newIDWrite("", id, "all", newPut("bookings", id, "1")))
@@ -58,5 +60,23 @@ func TestKnownBugF405CancellationsFillTheLinkOfTheLastReplica(t *testing.T) {
 		}
 		s.runFor(interval)
 	}
-	require.True(t, slices.ContainsFunc(majorityWrites, func(c *call) bool { return c.isCompleted() && !c.hasSucceeded() }))
+	for _, c := range majorityWrites {
+		s.requireSuccess(c)
+	}
+}
+
+func TestThousandsOfSimultaneousRefusalsAreFinal(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.killNodes("a3")
+	s.runFor(4 * time.Second)
+	for round := range 2 {
+		var calls []*call
+		for i := range 5000 {
+			id := fmt.Sprint(round, "-", i)
+			calls = append(calls, s.startCall("a2", newIDWrite("", id, "all", newPut("bookings", id, "1"))))
+		}
+		for _, c := range calls {
+			require.Equal(t, api.CodeRefused, s.getClientCode(c), c)
+		}
+	}
 }
