@@ -18,6 +18,13 @@ type Extent struct {
 	EpochEnds []api.Position `json:"-"`
 }
 
+// MissingOrphanLogError says that the data files lack an orphan log that reaches End.
+type MissingOrphanLogError struct{ End api.Position }
+
+func (e *MissingOrphanLogError) Error() string {
+	return fmt.Sprintf("the disk stamp records an orphan log that ends at %v, but it is missing or shorter", e.End)
+}
+
 // CheckCovers returns an error unless e reaches as far as expected.
 func (e Extent) CheckCovers(expected Extent) error {
 	if e.Last.Index < expected.Last.Index || e.Last.Epoch < expected.Last.Epoch {
@@ -27,7 +34,7 @@ func (e Extent) CheckCovers(expected Extent) error {
 	for _, end := range expected.Orphans {
 		reachesEnd := func(held api.Position) bool { return held.Epoch == end.Epoch && !held.Less(end) }
 		if !slices.ContainsFunc(heldEnds, reachesEnd) {
-			return fmt.Errorf("the disk stamp records an orphan log that ends at %v, but it is missing or shorter", end)
+			return &MissingOrphanLogError{End: end}
 		}
 	}
 	return nil
