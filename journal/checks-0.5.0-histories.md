@@ -17,7 +17,7 @@ It rejects 26 planted violations, of which 5 are for the two new checks: final e
 | `REFUSED` and `ABORTED` are final | 327,637 IDs had one. None committed |
 | Every lost write is listed | All 493 were, 30 of them from the leader's own clients |
 | `cancelled` is final | [F392](bugs/f392-pending-after-cancelled.md), fixed |
-| A snapshot is `LOST` only if the node and the leader lack it | [F393](bugs/f393-held-snapshot-lost.md), fixed, and [F394](bugs/f394-lagging-node-says-lost.md), open |
+| A snapshot is `LOST` only if the node and the leader lack it | [F393](bugs/f393-held-snapshot-lost.md), fixed, and [F394](bugs/f394-lagging-node-says-lost.md), fixed |
 
 | Other alarm | Judgement |
 |---|---|
@@ -46,6 +46,11 @@ At 14faaf74, nothing in the runner's packages noticed these, within 300 seeds an
 | `set_aside_outlives_loss` | Its test is in a package that the runner omitted | The runner includes `node/repair` and `gateway` |
 | `uncertain_sole_holder_fences` | `mayRestOnRollback` implies that condition | Both the condition and the mutation are deleted |
 | `resume_needs_step` | A revocable write also waits for its decision, which needs a step | The mutation is deleted |
+
+A model-written review confirmed both deletions:
+
+- Rules are monotonic, and an uncertain sole holder meets the rule alone. If it is unaccounted, `IsCoveredBy` is false. Otherwise it is a candidate of `mayRestOnRollback`, which tries at least one. So `needsFence` is true either way.
+- `resume_needs_step` is harmless, but not equivalent. Without `isMet`, a write can be resumed once a rule holds, before it is safe or has a grant. That is all that a decision needs, and the commit still needs `isMet`. `decision_needs_step` tests the remaining condition.
 
 A second pass at b655a261 detected 330 of 334. The other four were detected singly, at 28c5fd2b or just before it.
 `backlog_logs_no_cancellation` is one of them: its test takes 200 s to fail.

@@ -15,6 +15,11 @@ import (
 // localReadTimeout is how long an AFTER or AT read waits for the local apply before it goes to the leader.
 const localReadTimeout = 10 * time.Millisecond
 
+// errSnapshotUnapplied tells the gateway that this node may still get the snapshot of a read that it does not serve.
+var errSnapshotUnapplied = &api.Error{
+	Code: api.CodeRefused, Dependent: true, Message: "this node has not applied the snapshot's entry: repeat the read",
+}
+
 type localRead struct {
 	request  *api.Request
 	done     func(response api.Response, served bool)
@@ -51,7 +56,11 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 	// Until it has heard a leader, the node has only its own clock for a reply's TTLs and time.
 	hasClusterTime := e.view.Time.MeasuredAt != 0
 	if state == nil || !hasClusterTime || !e.isCaughtUp() || state.FindTable(string(request.Table)) == nil {
-		read.done(api.Response{}, false)
+		var response api.Response
+		if e.isSnapshotUnapplied(request) {
+			response.Error = errSnapshotUnapplied
+		}
+		read.done(response, false)
 		return true
 	}
 	table := state.FindTable(string(request.Table)).ID
@@ -127,10 +136,22 @@ func findIntent(store storage.Store, table api.TableID, request *api.Request) (i
 	return store.FindIntent(table, request.Key, append(slices.Clip(request.Key), 0))
 }
 
+// isSnapshotUnapplied reports whether request reads a snapshot whose entry this node may still apply. The node may have
+// missed a failover, so its history rules out only positions of the epochs that have ended.
+func (e *Engine) isSnapshotUnapplied(request *api.Request) bool {
+	if request.Consistency != api.AtSnapshot {
+		return false
+	}
+	state, position := e.view.State, request.Snapshot.ID.Position
+	isOutsideHistory := state != nil && position.Epoch < state.Epoch && !state.History.Contains(position)
+	return position.Index > e.log.Applied.Index && !isOutsideHistory
+}
+
 // startSnapshotRead is startLocalRead for a read with api.AtSnapshot. The leader may still hold a snapshot that this
 // node has lost, and knows the outcome of a waiting write. Any other error is final, and the leader may lack the snapshot.
 func (e *Engine) startSnapshotRead(now host.Time, table api.TableID, read localRead) bool {
-	if read.request.Snapshot.ID.Position.Index > e.log.Applied.Index && now < read.deadline {
+	isUnapplied := e.isSnapshotUnapplied(read.request)
+	if isUnapplied && now < read.deadline {
 		return false
 	}
 	store, unixMillis := e.config.Store, e.readClusterTime(now)
@@ -142,6 +163,9 @@ func (e *Engine) startSnapshotRead(now host.Time, table api.TableID, read localR
 		isServed := result.Response.Error != storeread.ErrSnapshotLost && result.UndecidedIndex == 0 && !store.IsDropped(table)
 		if !isServed {
 			e.host.CountEvent("snapshot_read_forwarded")
+		}
+		if isUnapplied && result.Response.Error == storeread.ErrSnapshotLost {
+			result.Response.Error = errSnapshotUnapplied
 		}
 		read.done(result.Response, isServed)
 	})

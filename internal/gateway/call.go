@@ -69,8 +69,8 @@ type progress struct {
 	waitingBatchWeight int
 	// minByteLimit is the lowest ReplyByteLimit of a read's next attempt.
 	minByteLimit int
-	// undecidedError is set if this node holds the snapshot of a read, but needs the outcome of a write from the leader.
-	undecidedError *api.Error
+	// mayHaveSnapshot says that the connected node has not served a read, but may have its snapshot now or later.
+	mayHaveSnapshot bool
 	// queuedAt starts the LeaderTimeout of a queued call.
 	queuedAt host.Time
 	// firstSentAt is 0 until an attempt has been sent.

@@ -67,9 +67,7 @@ func (g *Gateway) startLocalRead(call *Call, now host.Time) {
 		g.local.addWeight(call, -1)
 		switch {
 		case !served:
-			if response.Error != nil && response.Error.Dependent {
-				call.undecidedError = response.Error
-			}
+			call.mayHaveSnapshot = response.Error != nil && response.Error.Dependent
 			g.queues.push(call)
 		case response.RequiredByteLimit > 0:
 			call.raiseByteLimit(&response)
@@ -83,7 +81,7 @@ func (g *Gateway) startLocalRead(call *Call, now host.Time) {
 
 func (g *Gateway) expireLocalReads(now host.Time) {
 	for _, call := range g.local.queues.removeExpired(now - localReadTimeout) {
-		g.queues.push(call)
+		g.forwardOverdueRead(call)
 	}
 	for g.local.running.Len() > 0 {
 		if read := g.local.running.Front(); read.call != nil {
@@ -92,9 +90,24 @@ func (g *Gateway) expireLocalReads(now host.Time) {
 			}
 			g.host.CountEvent("gateway_local_read_timeout")
 			g.local.addWeight(read.call, -1)
-			g.queues.push(read.call)
+			g.forwardOverdueRead(read.call)
 			read.call = nil
 		}
 		g.local.running.PopFront()
 	}
+}
+
+func (g *Gateway) forwardOverdueRead(call *Call) {
+	call.mayHaveSnapshot = true
+	g.queues.push(call)
+}
+
+var errSnapshotUnavailable = api.Errorf(api.CodeRefused,
+	"the leader lacks the snapshot, and the connected node cannot serve it yet: repeat the read")
+
+// mayServeSnapshotLater reports whether a repeat of call can succeed although the leader has answered LOST. A leader
+// that restarts ends its epoch, so it can only have lost a snapshot of an earlier one.
+func (g *Gateway) mayServeSnapshotLater(call *Call) bool {
+	request := &call.Request
+	return call.mayHaveSnapshot && request.Consistency == api.AtSnapshot && request.Snapshot.ID.Position.Epoch < g.view.State.Epoch
 }

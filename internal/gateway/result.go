@@ -32,8 +32,8 @@ func (g *Gateway) resolveCall(call *Call, response *api.Response, now host.Time)
 		g.requeueAsCancellation(call, err, now)
 		return
 	}
-	if err.Code == api.CodeLost && call.undecidedError != nil {
-		err = call.undecidedError // Only the leader lacks the snapshot, so a repeat on this node can succeed.
+	if err.Code == api.CodeLost && g.mayServeSnapshotLater(call) {
+		err = errSnapshotUnavailable
 	}
 	g.failCall(call, err)
 }

@@ -49,7 +49,8 @@ func (l *userGateway) finishLocalRead(tag uint64, answer []byte) {
 		read.done(api.Response{}, false)
 		return
 	}
-	read.done(batch.Responses[0], true)
+	response := batch.Responses[0]
+	read.done(response, response.Error == nil || !response.Error.Dependent)
 }
 
 // moveLocalReads repeats the pending reads if the pool has another active node.

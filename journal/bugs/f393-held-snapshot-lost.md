@@ -11,4 +11,6 @@ which then abandons a long export. [F32](f32-live-snapshot-lost.md) had left thi
 | Ask the leader only for the outcome | It needs a new request, for a case that takes a suspended write and a restarted leader |
 | **Answer with the node's own refusal, "repeat the read"** | Chosen. A pipelined read already gets that refusal, and the repeat succeeds |
 
+[F394](f394-lagging-node-says-lost.md) extends this to lagging nodes and to routers.
+
 **Test.** `TestSnapshotOfTheConnectedNodeIsNotLostUnderARestartedLeader`, which fails without the fix.

@@ -33,6 +33,7 @@ const (
 	// KindBatch has a forward.RequestBatch for the leader, or a forward.ReplyBatch from it, and no tag.
 	KindBatch Kind = iota
 	// KindLocalRead has the same with one read for the node's own store. An empty answer leaves the read to the leader.
+	// From api.ClusterVersion5 on, so does a Dependent error, which adds that the node may serve the snapshot later.
 	KindLocalRead
 	// KindStatus has a StatusQuery, or a Status, in JSON. It needs no login.
 	KindStatus

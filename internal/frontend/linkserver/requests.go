@@ -178,7 +178,10 @@ func (l *link) startLocalRead(tag uint64, body []byte) error {
 		s.service.Post(func() {
 			l.releaseBytes(weight)
 			var answer []byte
-			if isServed && service.CheckRead(s.service.GetState(), request) == nil {
+			state := s.service.GetState()
+			// A router of an earlier version would pass a Dependent error to its client, instead of asking the leader.
+			mayServeLater := response.Error != nil && response.Error.Dependent && state.GetClusterVersion() >= api.ClusterVersion5
+			if (isServed || mayServeLater) && service.CheckRead(state, request) == nil {
 				answer = forward.EncodeReplies(&forward.ReplyBatch{Responses: []api.Response{response}})
 			}
 			l.enqueue(routerlink.KindLocalRead, tag, answer)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
 )
 
 var snapshotSeedCount = flag.Uint64("snapshot-seeds", 80, "number of seeds of TestSnapshotsUnderRandomFaults")
@@ -48,15 +49,7 @@ func TestSnapshotOfTheConnectedNodeIsNotLostUnderARestartedLeader(t *testing.T) 
 		Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: time.Minute},
 	}))
 	s.runFor(50 * time.Millisecond)
-	const restartedNodes = "a2,a3,b1,b3,c1,c2"
-	for name := range strings.SplitSeq(restartedNodes, ",") {
-		// A node that applies the snapshot's entry again would hold the snapshot.
-		require.NoError(t, s.findNode(name).process.store.Flush())
-		s.runFor(50 * time.Millisecond)
-		s.killNodes(name)
-		s.startNodes(name)
-		s.runFor(500 * time.Millisecond)
-	}
+	s.flushAndRestartNodes("a2,a3,b1,b3,c1,c2")
 	read := newGet("bookings", "k")
 	read.Consistency, read.Snapshot = api.AtSnapshot, &api.SnapshotRequest{ID: snapshot.GetSnapshotID()}
 	forwarded := s.startCall("b2", read)
@@ -67,6 +60,60 @@ func TestSnapshotOfTheConnectedNodeIsNotLostUnderARestartedLeader(t *testing.T) 
 	s.requireErrorText(api.CodeRefused, "repeat the read", forwarded)
 	s.runFor(100 * time.Millisecond)
 	require.False(t, s.requireSuccess(s.startCall("b2", read)).Found)
+}
+
+// F394: b2 has not applied the entries of the snapshots, and the next leader has restarted since them.
+func TestSnapshotIsNotLostThroughALaggingNode(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	s.runFor(50 * time.Millisecond)
+	lagging := newNodeSet(s.findNode("b2"))
+	heal := s.dropMessages(matchChannels(matchOneWay(^lagging, lagging), host.ChannelReplication))
+	takeSnapshot := func(ttl time.Duration) api.SnapshotID {
+		request := api.Request{Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: ttl}}
+		return s.requireSuccess(s.startCall(s.findLeader().name, request)).GetSnapshotID()
+	}
+	startRead := func(id api.SnapshotID) *call {
+		read := newGet("bookings", "k")
+		read.Consistency, read.Snapshot = api.AtSnapshot, &api.SnapshotRequest{ID: id}
+		return s.startCall("b2", read)
+	}
+	live, expired := takeSnapshot(time.Minute), takeSnapshot(time.Second)
+	s.runFor(50 * time.Millisecond)
+	s.flushAndRestartNodes("a2,a3,b1,b3,c1,c2")
+	s.killNodes("a1")
+	require.NotEqual(t, "b2", s.waitForLeader(2))
+	s.requireErrorText(api.CodeRefused, "repeat the read", startRead(live))
+
+	// The history lacks the first position, and the leader's own epoch has the others.
+	const foreignIndex = 1 << 30
+	expiredInEpoch := takeSnapshot(time.Second)
+	s.runFor(2 * time.Second)
+	for _, id := range []api.SnapshotID{
+		{Position: api.Position{Epoch: 1, Index: foreignIndex}, UnixMillis: live.UnixMillis},
+		{Position: api.Position{Epoch: 2, Index: foreignIndex}, UnixMillis: live.UnixMillis},
+		expiredInEpoch,
+	} {
+		s.requireError(api.CodeLost, startRead(id))
+	}
+
+	heal()
+	s.requireCondition(func() bool { return !s.findNode("b2").process.store.GetApplied().Less(expiredInEpoch.Position) })
+	require.Equal(t, "1", string(s.requireSuccess(startRead(live)).Value))
+	s.requireError(api.CodeLost, startRead(expired))
+	s.requireError(api.CodeLost, startRead(api.SnapshotID{Position: live.Position, UnixMillis: live.UnixMillis + 1}))
+}
+
+// flushAndRestartNodes makes the named nodes lose their snapshots. A node that applied a snapshot's entry again would
+// have the snapshot.
+func (s *scenario) flushAndRestartNodes(names string) {
+	for name := range strings.SplitSeq(names, ",") {
+		require.NoError(s.t, s.findNode(name).process.store.Flush())
+		s.runFor(50 * time.Millisecond)
+		s.killNodes(name)
+		s.startNodes(name)
+		s.runFor(500 * time.Millisecond)
+	}
 }
 
 func TestSnapshotsUnderRandomFaults(t *testing.T) {
