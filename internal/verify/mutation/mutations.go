@@ -21,6 +21,7 @@ var mutations = []mutation{
 	{"report_names_omitted_write", "gateway/retention.go", "max(r.omittedIndex, index)", "0"},
 	disableCondition("leaders_gateway_has_mirror", "engine/mirror.go", "l.mirrors.colocated.Contains(s.node)"),
 	disableCondition("local_router_has_mirror", "engine/mirror.go", "s.mirror.sharesLeaderMachine && l.mirrors.hasOtherMachine"),
+	disableCondition("lagging_node_refuses_snapshot_read", "gateway/result.go", "g.mayServeSnapshotLater(call)"),
 	forceCondition("receipt_awaits_mirror", "gateway/receipts.go", "!batch.Retention.NeedsMirror"),
 	{"receipt_awaits_mirror_record", "engine/mirror.go", "m.retainer != nil && m.retainer.isRecorded", "m.retainer != nil"},
 	disableCondition("mirror_is_in_current_epoch", "gateway/retention.go", "g.view.State.Epoch != message.Epoch"),
