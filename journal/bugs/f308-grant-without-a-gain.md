@@ -21,3 +21,4 @@ On real processes the three scopes then had medians of 34.6 to 36.9 ms, and no b
 
 `TestWeakRulesDoNotWaitForOtherGroups` expected receipts from the leader's group alone, 30 ms from the others, without `trust_clocks`. Those are the grants that saved nothing, so it failed with this fix.
 It now sets `trust_clocks`, with the same assertions.
+A model-written review agreed with that change: the default's behavior is covered by the first and third simulator tests above, though no longer on real processes by this test.

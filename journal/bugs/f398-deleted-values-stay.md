@@ -22,3 +22,5 @@ The estimate stays, because it starts a census much earlier under heavy writes. 
 On a very large store the pause is days, unless the disk is nearly full.
 
 **Test.** `TestDeletedRowsAreFreedWhateverTheirSizeAndTheIndexKnows`.
+
+**Review.** A second model-written review read the fix and found no defect. A census cannot consume the count of an uncommitted drain and miss its rows, because `getLastDrain` waits for that commit.
