@@ -83,7 +83,9 @@ func TestSegmentsOfEarlierRunsAreTrimmedOnceNewFramesFillTheRetention(t *testing
 		_, err := log.Trim(math.MaxUint64, retainBytes)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, log.GetSize(), int64(retainBytes))
-		require.LessOrEqual(t, log.GetSize(), int64(retainBytes+2*testSegmentBytes))
+		// A segment grows beyond testSegmentBytes while no spare is ready, so the bound uses the actual sizes.
+		oldest, tail := log.segments[0], log.getTail()
+		require.Less(t, log.GetSize()-oldest.fileBytes-(tail.fileBytes-tail.end), int64(retainBytes))
 		require.NoError(t, log.Close())
 	}
 }
