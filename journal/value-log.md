@@ -81,12 +81,16 @@ The blob layout's backlog was growing, so its last figures understate. No run ha
 - The write CPU misses 8 µs. It includes the readers' garbage collection and scheduling, since the load without reads took 7.5 to 8.9.
 - The kernel's log showed one process killed for memory during the preloads or the first run. The blob layout's first run needed 66 s to start, against 4 to 7 for all others, so it was probably one of those nodes.
 
+**Small data,** at f7245eaf, after those fixes: the main job took 157 to 161 µs a write against 168 to 186, and its worst window at a failover was 254 to 311 ms against 516 and more.
+I had expected no gain here. The slowest 1% spent 2 to 4 ms in `prefetch` against 45 to 144, so even a successor with all rows in the page cache is limited by Pebble's reads.
+The steal was unequal, and only the third pair is a fair one. The default layout's run with 10% steal refused 288,276 writes after the failover; I did not diagnose that, or run 0.4.0 under as much steal.
+The runs with the value log took 35 to 40 s longer, presumably in the checks that scan all rows, and the first reached the limit of 190 s after its checks had passed.
+
 ## Before it can be the default
 
 | | |
 |---|---|
 | A run in which the garbage reaches its limit | No run has shown the steady cost of collection, or that one goroutine's census keeps up at 100 GB of keys. The collector applies no backpressure |
-| Small data | The main job has not been compared on it |
 | One memory budget | The index, the block indexes and the census's filter come on top of caches that were sized without them |
 | Converting old rows | A row moves only when it is next written. The others stay readable, at the old cost |
 | Faster scans | A version beside the pointer would let an incremental backup skip unchanged rows, and a checksum beside it would let a digest read no record |

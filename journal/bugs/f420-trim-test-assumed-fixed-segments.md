@@ -7,3 +7,5 @@ In all 32 excesses of 200 runs, the oldest segment had grown, to between 92 and 
 
 **Fix.** The test requires that the log is smaller than the retention without its oldest segment and the tail's unused bytes. With nominal segments, that implies the old bound.
 It passed 3,000 repeats and 200 under the race detector, and fails if `Trim` ignores the used bytes.
+
+A second model-written review found that the new bound implies the old one for nominal segments, and that [F378's](f378-deleted-orphan-log-counted-as-intact.md) last change only narrows its excuse.
