@@ -47,9 +47,6 @@ type Tuning struct {
 	PreferredGroup     string             `toml:"preferred_group,omitempty"`
 	TrustClocks        bool               `toml:"trust_clocks"`
 	ParallelReads      bool               `toml:"parallel_reads"`
-	// ValueLog makes a cold read several times cheaper, and a write too. It is off until the layout has been compared on the
-	// main job, and tested independently. Turn it on for that. See journal/value-log.md.
-	ValueLog bool `toml:"value_log,omitempty"`
 }
 
 // compressionNames is indexed by logentry.Compression.
@@ -160,15 +157,11 @@ func (t *Tuning) GetEngineOptions() engine.Options {
 
 // GetStoreOptions returns the settings of the store.
 func (t *Tuning) GetStoreOptions() kvstore.Options {
-	options := kvstore.Options{
+	return kvstore.Options{
 		MemoryBytes:     GetMemoryBytes(),
 		BlockCacheBytes: int64(t.BlockCache), RowCacheBytes: int64(t.RowCache), WriteBufferBytes: int64(t.WriteBuffer),
 		RequestIDRetention: t.RequestIDRetention.Duration, RequestIDMemoryBytes: int64(t.RequestIDMemory),
 	}
-	if t.ValueLog {
-		options.SeparatesRows = func() bool { return true }
-	}
-	return options
 }
 
 // ByteSize is a number of bytes, written like "512MiB" or "10MB".
