@@ -47,12 +47,16 @@ const (
 	KindPosition                        // Response.Version is a recent position.
 	KindStateVersion                    // Response.Value is the Version of the leader's control state, in decimal.
 	KindSnapshot                        // Snapshot. Response.GetSnapshotID is the result.
+	KindQuery                           // As KindRange, and Query. It needs ClusterVersion5.
 	// KindCount is the number of kinds.
 	KindCount
 )
 
 // IsRead reports whether k returns rows.
-func (k RequestKind) IsRead() bool { return k == KindGet || k == KindRange }
+func (k RequestKind) IsRead() bool { return k == KindGet || k.IsPage() }
+
+// IsPage reports whether k returns Response.Rows.
+func (k RequestKind) IsPage() bool { return k == KindRange || k == KindQuery }
 
 // Consistency selects which node may answer a read.
 type Consistency uint8
@@ -92,6 +96,7 @@ type Request struct {
 	MaxStaleness time.Duration
 	Position     Position
 	Snapshot     *SnapshotRequest // Immutable; set if UsesSnapshot.
+	Query        *Query           // Immutable; set for KindQuery.
 	// User is the authenticated user's name, or empty. With ID it is the request's identity.
 	User string
 	// Credential identifies the password that User gave, so that the leader can check the request against its own
@@ -117,6 +122,6 @@ type Request struct {
 	FirstEpoch uint64
 	// Session, chosen by the gateway, is shared by requests that must be sequenced in order; 0 if none.
 	Session uint64
-	// ReplyByteLimit, chosen by the gateway, bounds the reply of a KindGet or KindRange; 0 is no bound.
+	// ReplyByteLimit, chosen by the gateway, bounds the reply of a read; 0 is no bound.
 	ReplyByteLimit int
 }

@@ -50,14 +50,23 @@ func (r *Request) validateLimits(framingBytes int) *Error {
 	case KindGet:
 		return validateKey(r.Key)
 	case KindRange:
-		if r.Limit < 1 || r.Limit > MaxRangeRows {
-			return Errorf(CodeErr, "LIMIT is %d; expected 1 to %d", r.Limit, MaxRangeRows)
+		if err := r.validateRowLimit(); err != nil {
+			return err
 		}
+	case KindQuery:
+		return r.validateQuery()
 	default:
 	}
 	// A cursor may be the successor of a key of the maximum size, which is one byte longer.
 	if size := max(len(r.Key), len(r.End)); size > MaxKeyBytes+1 {
 		return newLimitError("key", size, MaxKeyBytes)
+	}
+	return nil
+}
+
+func (r *Request) validateRowLimit() *Error {
+	if r.Limit < 1 || r.Limit > MaxRangeRows {
+		return Errorf(CodeErr, "LIMIT is %d; expected 1 to %d", r.Limit, MaxRangeRows)
 	}
 	return nil
 }

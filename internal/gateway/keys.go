@@ -18,7 +18,7 @@ func (u *keyUses) addReads(request *api.Request) {
 	switch request.Kind {
 	case api.KindGet:
 		u.reads[tableKey{string(request.Table), string(request.Key)}] = true
-	case api.KindRange:
+	case api.KindRange, api.KindQuery:
 		u.ranges = append(u.ranges, request)
 	case api.KindSnapshot:
 		u.hasSnapshot = u.hasSnapshot || createsSnapshot(request)
@@ -65,10 +65,10 @@ func (s keySet) overlaps(request *api.Request) bool {
 	switch request.Kind {
 	case api.KindGet:
 		return s[tableKey{string(request.Table), string(request.Key)}]
-	case api.KindRange:
+	case api.KindRange, api.KindQuery:
 		for written := range s {
-			if written.table == string(request.Table) && written.key >= string(request.Key) &&
-				(len(request.End) == 0 || written.key < string(request.End)) {
+			isInRange := written.key >= string(request.Key) && (len(request.End) == 0 || written.key < string(request.End))
+			if written.table == string(request.Table) && (isInRange || request.Kind == api.KindQuery) {
 				return true
 			}
 		}

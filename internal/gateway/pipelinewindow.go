@@ -3,7 +3,6 @@ package gateway
 import (
 	"time"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -52,7 +51,7 @@ type pipelinedCalls struct {
 }
 
 func (c *Call) getCost() int {
-	if c.Request.Kind == api.KindRange {
+	if c.Request.Kind.IsPage() {
 		return rangeCost
 	}
 	return max(len(c.Request.Operations), 1)

@@ -187,6 +187,10 @@ func (s *State) applyCommand(c *Command) error {
 		return s.dropTable(c.DropTable)
 	case c.LegacyDropTable != "":
 		return s.dropTable(c.LegacyDropTable)
+	case c.CreateIndex != nil:
+		return s.createIndex(c.CreateIndex)
+	case c.DropIndex != nil:
+		return s.dropIndex(c.DropIndex)
 	case c.CreateScope != nil:
 		return s.createScope(c.CreateScope)
 	case c.AlterScope != nil:

@@ -112,7 +112,7 @@ func (s *State) dropTable(name string) error {
 		}
 	}
 	s.retainFenceTimeout(table)
-	s.Tables = slices.DeleteFunc(s.Tables, func(t Table) bool { return t.Name == name })
+	s.RemoveTable(table.ID)
 	if !s.WasTableDropped(name) && !IsInternalTable(name) {
 		s.DroppedTables = append(slices.Clip(s.DroppedTables), name)
 	}

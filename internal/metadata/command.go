@@ -27,8 +27,10 @@ type Command struct {
 	DropSequence int `json:",omitempty"`
 	// DropTable also revokes every right on the table. LegacyDropTable, the command of release 0.1.0, does not:
 	// a member may still hold it unapplied, and must reach the same state as those that applied it then.
-	DropTable       string `json:"DropTableAndRights,omitempty"`
-	LegacyDropTable string `json:"DropTable,omitempty"`
+	DropTable       string        `json:"DropTableAndRights,omitempty"`
+	LegacyDropTable string        `json:"DropTable,omitempty"`
+	CreateIndex     *IndexCommand `json:",omitempty"`
+	DropIndex       *IndexCommand `json:",omitempty"`
 	// AddDictionary comes from a gateway, not from an operator.
 	AddDictionary *AddDictionary `json:",omitempty"`
 	// CreateConsumerTable comes from the node that serves the first named consumer.

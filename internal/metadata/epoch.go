@@ -118,6 +118,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 		return s.addUndecided(command.AddUndecided)
 	case command.SetDroppedWrites != nil:
 		return s.setDroppedWrites(command.SetDroppedWrites)
+	case command.FailIndex != nil:
+		return s.failIndex(command.FailIndex)
 	case command.TimeFence != nil:
 		return s.timeFence(command.TimeFence)
 	case command.SetSentScopes != nil:

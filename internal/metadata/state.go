@@ -155,6 +155,9 @@ type Table struct {
 	// ReplacesAfter is zero unless an earlier table may have had this name. Then it is a position that the log reached
 	// between that table's drop and this one's creation.
 	ReplacesAfter api.Position `json:",omitzero"`
+	// Index is set for the internal table that holds an index's entries, and FailedIndexes only for a client's table.
+	Index         *Index        `json:",omitempty"`
+	FailedIndexes []FailedIndex `json:",omitempty"`
 }
 
 // NamedScope is a catalog scope. Name is in lower case.

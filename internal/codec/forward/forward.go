@@ -123,8 +123,7 @@ type Contact struct {
 
 // MayPrecedeConfirmation reports whether a leader with Contact.HasParallelReads sends response at once.
 func MayPrecedeConfirmation(response *api.Response) bool {
-	return (response.Kind == api.KindGet || response.Kind == api.KindRange) && response.Error == nil &&
-		!response.IsDeferred()
+	return response.Kind.IsRead() && response.Error == nil && !response.IsDeferred()
 }
 
 // IsUnconfirmed reports whether response may be from a deposed leader, given the stream's last

@@ -21,7 +21,8 @@ import (
 //	identity  = fingerprint:u64 since contact
 //	write     = first_epoch origin [arrival] operation_count operation...   if kind has arrivalFlag
 //	arrival   = arrival_time former_epoch [former_time]                     unless former_epoch is 0
-//	read      = consistency reverse table key end limit max_staleness reply_byte_limit position [snapshot]
+//	read      = consistency reverse table key end limit max_staleness reply_byte_limit position [snapshot] [query]
+//	query     = index field_count is_count
 //	snapshot  = position unix_millis ttl
 //	operation = kind condition table key [version] [value ttl | delta min max]
 const (
@@ -69,6 +70,9 @@ func EstimateRequestSize(request *api.Request) int {
 	size := requestBytes + len(request.User) + len(request.Scope)
 	if author := request.Author; author != nil {
 		size += maxAuthorBytes + len(author.Name) + len(author.Table)
+	}
+	if request.Query != nil {
+		size += maxQueryBytes + len(request.Query.Index)
 	}
 	if request.Kind != api.KindWrite {
 		return size + 60 + maxSnapshotBytes + len(request.Table) + len(request.Key) + len(request.End)
@@ -250,7 +254,7 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, request.Table), request.Key), request.End)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, int64(request.Limit)), int64(request.MaxStaleness))
 	buffer = wire.AppendPosition(wire.AppendUint(buffer, uint64(request.ReplyByteLimit)), request.Position)
-	return appendSnapshot(buffer, request)
+	return appendQuery(appendSnapshot(buffer, request), request)
 }
 
 // skipArrival reads the arrival times that a router of release 0.4.0 sends through any node to a leader of that release.
@@ -298,6 +302,7 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 		request.ReplyByteLimit = remainingReadCount(reader)
 		request.Position = reader.Position()
 		readSnapshot(reader, request)
+		readQuery(reader, request)
 		return unused
 	}
 	request.FirstEpoch = reader.Uint()

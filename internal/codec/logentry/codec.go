@@ -82,10 +82,16 @@ const (
 	writeKindPut = iota
 	writeKindDelete
 	writeKindCounter
+	writeKindIndexPut
+	writeKindIndexDelete
 )
 
 func encodeWriteKind(write *Write) byte {
 	switch {
+	case write.IsIndexEntry && write.Delete:
+		return writeKindIndexDelete
+	case write.IsIndexEntry:
+		return writeKindIndexPut
 	case write.Delete:
 		return writeKindDelete
 	case write.ReplacesCounter:
@@ -143,7 +149,8 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 		write.Table = api.TableID(reader.Uint())
 		kind := reader.Byte()
 		write.ReplacesCounter = kind == writeKindCounter
-		write.Delete = kind != writeKindPut && kind != writeKindCounter
+		write.IsIndexEntry = kind == writeKindIndexPut || kind == writeKindIndexDelete
+		write.Delete = kind == writeKindDelete || kind == writeKindIndexDelete
 		write.Key = reader.Bytes()
 		write.Value = reader.Bytes()
 		write.ExpiresAt = reader.Int()

@@ -39,7 +39,10 @@ type Write struct {
 	// ReplacesCounter marks an integer that is no mere sum of the key's earlier value, on a table that keeps tombstones.
 	// It leaves a tombstone like a delete, so that no lost ADD is resubmitted on top of it. It needs cluster version 4.
 	ReplacesCounter bool
-	Key             []byte
+	// IsIndexEntry marks a row of an index. It follows the entry's other writes, and no grant, fence or loss record lists
+	// its table. It needs cluster version 5.
+	IsIndexEntry bool
+	Key          []byte
 	// Value and ExpiresAt are empty in a client's delete. In an expiry they are copied from the deleted row.
 	Value []byte
 	// ExpiresAt is in Unix milliseconds; 0 means never. The key is readable until a later entry deletes it.
@@ -111,6 +114,15 @@ type Entry struct {
 	Conflict *Conflict
 	// Snapshots belongs to KindSnapshot.
 	Snapshots *Snapshots
+}
+
+// ListRowWrites returns Writes without the entries of indexes.
+func (e *Entry) ListRowWrites() []Write {
+	count := len(e.Writes)
+	for count > 0 && e.Writes[count-1].IsIndexEntry {
+		count--
+	}
+	return e.Writes[:count]
 }
 
 // NewCopy returns the KindMerged or KindResumed entry that logs the transaction at version again.

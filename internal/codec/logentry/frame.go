@@ -23,8 +23,10 @@ const (
 	firstFormatVersion    = 1
 	stepsFormatVersion    = 2
 	decisionFormatVersion = 3
-	formatVersion         = 4
-	prefixBytes           = 8
+	sequenceFormatVersion = 4
+	// formatVersion is written only for a frame with a Write.IsIndexEntry.
+	formatVersion = 5
+	prefixBytes   = 8
 	// MaxFrameBytes bounds a frame, and its entries after decompression.
 	MaxFrameBytes = 8 << 20
 )
@@ -44,21 +46,27 @@ const maxHeaderBytes = prefixBytes + 2 + 10*binary.MaxVarintLen64
 func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame {
 	header.LastIndex = header.FirstIndex + uint64(len(entries)) - 1
 	size := maxHeaderBytes + binary.MaxVarintLen64*(len(header.Aborted)+len(header.Suspended)+len(header.Decided))
-	needsLatestVersion := header.CatalogSequence != 0 || header.ClockOffsetMillis != 0
+	version := byte(decisionFormatVersion)
+	if header.CatalogSequence != 0 || header.ClockOffsetMillis != 0 {
+		version = sequenceFormatVersion
+	}
 	for _, logEntry := range entries {
 		size += logEntry.EstimateSize()
 		for i := range logEntry.Writes {
-			needsLatestVersion = needsLatestVersion || logEntry.Writes[i].ReplacesCounter
+			if write := &logEntry.Writes[i]; write.IsIndexEntry {
+				version = formatVersion
+			} else if write.ReplacesCounter {
+				version = max(version, sequenceFormatVersion)
+			}
 		}
 	}
-	data := append(make([]byte, prefixBytes, size), decisionFormatVersion, byte(CompressionNone))
+	data := append(make([]byte, prefixBytes, size), version, byte(CompressionNone))
 	for _, field := range [...]uint64{header.Epoch, header.FirstIndex, header.LastIndex, header.CommitIndex} {
 		data = wire.AppendUint(data, field)
 	}
 	data = wire.AppendList(wire.AppendInt(data, header.UnixMillis), header.Aborted)
 	data = wire.AppendList(wire.AppendList(data, header.Suspended), header.Decided)
-	if needsLatestVersion {
-		data[prefixBytes] = formatVersion
+	if version >= sequenceFormatVersion {
 		data = wire.AppendInt(wire.AppendUint(data, header.CatalogSequence), header.ClockOffsetMillis)
 	}
 	headerSize := len(data)

@@ -14,7 +14,7 @@ func HasGrantFor(grants []metadata.Grant, write *logentry.Entry) bool {
 	return len(write.Writes) > 0 && slices.ContainsFunc(grants, func(grant metadata.Grant) bool {
 		isUnlisted := func(keyWrite logentry.Write) bool { return !slices.Contains(grant.Tables, keyWrite.Table) }
 		isForStep := slices.Contains(write.WeakRules, grant.Rule.Fingerprint())
-		return isForStep && !slices.ContainsFunc(write.Writes, isUnlisted)
+		return isForStep && !slices.ContainsFunc(write.ListRowWrites(), isUnlisted)
 	})
 }
 

@@ -100,7 +100,7 @@ func (s *Sequencer) staysInOverlay(position api.Position) bool {
 }
 
 func listWrittenTables(logged *logentry.Entry) (ids []api.TableID) {
-	for i := range logged.Writes {
+	for i := range logged.ListRowWrites() {
 		ids = append(ids, logged.Writes[i].Table)
 	}
 	slices.Sort(ids)

@@ -39,7 +39,9 @@ func (s *Service) RecordStages(call *gateway.Call, encodedAt, now host.Time) {
 	}
 }
 
-var timedKindNames = [api.KindCount]string{api.KindWrite: "write", api.KindGet: "get", api.KindRange: "range"}
+var timedKindNames = [api.KindCount]string{
+	api.KindWrite: "write", api.KindGet: "get", api.KindRange: "range", api.KindQuery: "query",
+}
 
 func isTimed(kind api.RequestKind) bool { return timedKindNames[kind] != "" }
 

@@ -94,7 +94,7 @@ func AuthorizeRequest(state *metadata.State, userName string, request *api.Reque
 			return nil
 		}
 		return Authorize(state, userName, Read, AllTables)
-	case api.KindGet, api.KindRange:
+	case api.KindGet, api.KindRange, api.KindQuery:
 		return Authorize(state, userName, Read, request.Table)
 	case api.KindWrite:
 		for i := range request.Operations {

@@ -50,6 +50,9 @@ func describeSuspended(snapshot *kvstore.Snapshot) (*SuspendedWrites, error) {
 	var spans []metadata.Loss
 	indexes := map[uint64][]uint64{}
 	err := snapshot.ScanIntents(func(write *logentry.Entry, version api.Position) error {
+		if len(write.Writes) > 0 && write.Writes[0].IsIndexEntry {
+			return nil // The restored cluster repeats this part of an index's build.
+		}
 		if len(spans) == 0 || spans[len(spans)-1].Epoch != version.Epoch {
 			spans = append(spans, metadata.Loss{Epoch: version.Epoch, AfterIndex: version.Index - 1})
 		}
@@ -57,7 +60,7 @@ func describeSuspended(snapshot *kvstore.Snapshot) (*SuspendedWrites, error) {
 		suspended.Count++
 		span.LastIndex = version.Index
 		indexes[version.Epoch] = append(indexes[version.Epoch], version.Index)
-		for i := range write.Writes {
+		for i := range write.ListRowWrites() {
 			if offset, isListed := slices.BinarySearch(span.Tables, write.Writes[i].Table); !isListed {
 				span.Tables = slices.Insert(span.Tables, offset, write.Writes[i].Table)
 			}

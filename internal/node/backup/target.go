@@ -222,8 +222,7 @@ func (r *Result) countRows(ctx context.Context, data *kvstore.Store, progress io
 			r.RowCount, err = startCount, nil
 			r.Replay.OmittedTables = append(r.Replay.OmittedTables, table.ID)
 			r.omittedNames = append(r.omittedNames, table.Name)
-			isOmitted := func(other metadata.Table) bool { return other.ID == table.ID }
-			r.State.Tables = slices.DeleteFunc(slices.Clone(r.State.Tables), isOmitted)
+			r.State.RemoveTable(table.ID)
 		}
 		if err != nil {
 			err = fmt.Errorf("read table %q: %w", table.Name, err)

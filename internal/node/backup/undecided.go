@@ -33,7 +33,7 @@ func (w *UndecidedWrite) FormatRows() string {
 // addUndecided ignores a write whose tables have all been dropped.
 func (r *Recovery) addUndecided(position api.Position, entry *logentry.Entry) {
 	write := UndecidedWrite{Position: position}
-	for _, keyWrite := range entry.Writes {
+	for _, keyWrite := range entry.ListRowWrites() {
 		if table := r.State.GetTable(keyWrite.Table); table != nil {
 			write.Rows = append(write.Rows, RowName{table.Name, append([]byte(nil), keyWrite.Key...)})
 		}

@@ -154,9 +154,10 @@ func encodeGrantNeeds(logged *logentry.Entry) []byte {
 	for _, fingerprint := range logged.WeakRules {
 		buffer = wire.AppendFixed64(buffer, fingerprint)
 	}
-	buffer = wire.AppendUint(buffer, uint64(len(logged.Writes)))
-	for i := range logged.Writes {
-		buffer = wire.AppendUint(buffer, uint64(logged.Writes[i].Table))
+	rowWrites := logged.ListRowWrites()
+	buffer = wire.AppendUint(buffer, uint64(len(rowWrites)))
+	for i := range rowWrites {
+		buffer = wire.AppendUint(buffer, uint64(rowWrites[i].Table))
 	}
 	return buffer
 }

@@ -1,0 +1,145 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// An index is an internal table, so stores, backups and restores treat its entries like any other rows. The control state
+// has only its definition. Whether it is ready is a row of that table, because the answer must belong to the state that a
+// query reads. No grant, fence or loss record lists an index: it shares those of its table. See journal/indexes.md.
+
+// Index is the definition of an index.
+type Index struct {
+	Parent api.TableID
+	Name   string
+	// Fields holds JSON Pointers, which the proposer has validated.
+	Fields   []string
+	IsUnique bool `json:",omitempty"`
+}
+
+// FailedIndex is an index whose build has failed. It has no table, and constrains no write.
+type FailedIndex struct {
+	Index
+	Cause string
+}
+
+// IndexCommand names an index by its table. CreateIndex ignores Index.Parent, and DropIndex uses only Index.Name.
+type IndexCommand struct {
+	Table string
+	Index Index
+}
+
+// FailIndex replaces the index whose table has ID with a FailedIndex.
+type FailIndex struct {
+	ID    api.TableID
+	Cause string
+}
+
+// FindIndex returns the table that holds the index of parent called name, or nil.
+func (s *State) FindIndex(parent api.TableID, name string) *Table {
+	return FindElement(s.Tables, func(t *Table) bool { return t.isIndexOf(parent) && t.Index.Name == name })
+}
+
+// ListIndexes returns the tables that hold the indexes of parent.
+func (s *State) ListIndexes(parent api.TableID) (indexes []Table) {
+	for i := range s.Tables {
+		if s.Tables[i].isIndexOf(parent) {
+			indexes = append(indexes, s.Tables[i])
+		}
+	}
+	return indexes
+}
+
+func (t *Table) isIndexOf(parent api.TableID) bool { return t.Index != nil && t.Index.Parent == parent }
+
+// NewUnknownIndexError returns the error for a query of an index that FindIndex has not found in t.
+func (t *Table) NewUnknownIndexError(name string) *api.Error {
+	if failed := FindElement(t.FailedIndexes, func(f *FailedIndex) bool { return f.Name == name }); failed != nil {
+		return api.Errorf(api.CodeRefused, "index %q of table %q is not ready, because its build has failed: %s",
+			name, t.Name, failed.Cause)
+	}
+	return api.Errorf(api.CodeErr, "table %q has no index %.80q", t.Name, name)
+}
+
+func (s *State) createIndex(command *IndexCommand) error {
+	parent, index := s.FindClientTable(command.Table), command.Index
+	switch {
+	case s.GetClusterVersion() < api.ClusterVersion5:
+		return fmt.Errorf("an index needs cluster version %d: run 'quorate upgrade finalize' first", api.ClusterVersion5)
+	case parent == nil:
+		return NewUnknownError("table", command.Table)
+	case len(s.ListIndexes(parent.ID)) >= api.MaxTableIndexes:
+		return fmt.Errorf("cannot create index %.80q: the limit is %d indexes for each table", index.Name, api.MaxTableIndexes)
+	case len(s.Tables) >= maxTableCount:
+		return fmt.Errorf("cannot create index %.80q: the limit is %d tables and indexes together", index.Name, maxTableCount)
+	case s.FindIndex(parent.ID, index.Name) != nil:
+		return fmt.Errorf("index %q of table %q already exists", index.Name, parent.Name)
+	}
+	parent.removeFailedIndex(index.Name)
+	index.Parent = parent.ID
+	s.addIndexTable(&index)
+	return validateName("index", index.Name)
+}
+
+func (s *State) addIndexTable(index *Index) {
+	s.addInternalTable(fmt.Sprint(api.InternalTablePrefix, "index-", s.NextTable), "")
+	s.Tables[len(s.Tables)-1].Index = index
+}
+
+// RemoveTable removes a table and its indexes from an unpublished state, which may share its slices with another.
+func (s *State) RemoveTable(id api.TableID) {
+	s.Tables = slices.DeleteFunc(slices.Clone(s.Tables), func(t Table) bool { return t.ID == id || t.isIndexOf(id) })
+}
+
+func (t *Table) removeFailedIndex(name string) (wasListed bool) {
+	offset := slices.IndexFunc(t.FailedIndexes, func(failed FailedIndex) bool { return failed.Name == name })
+	if offset >= 0 {
+		t.FailedIndexes = slices.Concat(t.FailedIndexes[:offset], t.FailedIndexes[offset+1:])
+	}
+	return offset >= 0
+}
+
+func (s *State) dropIndex(command *IndexCommand) error {
+	parent := s.FindClientTable(command.Table)
+	if parent == nil {
+		return NewUnknownError("table", command.Table)
+	}
+	if index := s.FindIndex(parent.ID, command.Index.Name); index != nil {
+		s.RemoveTable(index.ID)
+	} else if !parent.removeFailedIndex(command.Index.Name) {
+		return fmt.Errorf("table %q has no index %.80q", parent.Name, command.Index.Name)
+	}
+	return nil
+}
+
+// failIndex keeps the last api.MaxTableIndexes failures of a table.
+func (s *State) failIndex(command *FailIndex) error {
+	table := s.GetTable(command.ID)
+	if table == nil || table.Index == nil {
+		return errIgnored
+	}
+	parent := s.GetTable(table.Index.Parent)
+	earlier := parent.FailedIndexes[max(len(parent.FailedIndexes)+1-api.MaxTableIndexes, 0):]
+	parent.FailedIndexes = append(slices.Clip(earlier), FailedIndex{*table.Index, command.Cause})
+	s.RemoveTable(command.ID)
+	s.CatalogChangeCount++
+	return nil
+}
+
+// rebuildIndexes gives each index of tables a new, empty table. It precedes a merge that may omit a committed write and
+// keep a later one, which then removes the wrong entries, or takes a unique value that is still in use.
+func (s *State) rebuildIndexes(tables []api.TableID) {
+	previousID := s.NextTable
+	for _, parent := range tables {
+		for _, table := range s.ListIndexes(parent) {
+			s.RemoveTable(table.ID)
+			s.addIndexTable(table.Index)
+		}
+	}
+	if s.NextTable != previousID {
+		s.CatalogChangeCount++
+	}
+}
