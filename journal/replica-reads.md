@@ -48,3 +48,16 @@ a read's wall time, including its wait for a core. A hinted row does not enter t
 charged its thread with a block read (`getrusage`), at two system calls a job. Other systems count every job, as before.
 
 A leader on one or two cores beside busy loops, at up to 40,000 writes/s, did not start hints before the change either. So the diagnosis rests on the stage times alone.
+
+## Removed in 0.5.0
+
+Hints existed because a cold read cost the leader 163 µs. In [the value log](value-log.md) it costs about a tenth of that, so 90,000 cold reads a second
+take about one and a half cores. A hint cost the leader about as much in encoding, sending and validating, added a round trip of 4 to 6 ms to `prefetch`,
+and put each replica's stalls on the commit path. It also needed nine safeguards, a filter that saw every write, and a load estimator with two system calls a job.
+All of that is gone, about 1,300 lines with the tests. 29a3bb64 is the last commit that has it.
+
+What is lost is the replicas' disks: the leader's disk alone must serve the cold reads, one for each. That is within one NVMe drive, and beyond a network volume of 16,000 IOPS.
+
+A leader of 0.4.0 still asks upgraded replicas, which discard the query. Its `HintSource.Advance` then reads the rows itself after 20 ms plus three times the mean delay,
+marks that replica overdue, and from then on sends it only a probe every 50 ms, for which no request waits. So each upgraded replica delays one round of reads once.
+The alternative, to keep answering queries, would have kept the codec and the replica's half for old programs alone.

@@ -225,10 +225,11 @@ func TestIsolatedReplicaDeclinesAStaleRead(t *testing.T) {
 
 func TestMalformedMessagesAreCountedAndIgnored(t *testing.T) {
 	s := startScriptedCluster(t)
-	channels := []host.Channel{host.ChannelReplication, host.ChannelRequest, host.ChannelHint, host.ChannelMerge}
+	channels := []host.Channel{host.ChannelReplication, host.ChannelRequest, host.ChannelMerge}
 	for _, channel := range channels {
 		s.a.engine.Receive(s.b.view.Self, channel, []byte{0xff})
 	}
+	s.a.engine.Receive(s.b.view.Self, host.ChannelRetired, []byte{1}) // A query of release 0.4.0 is not malformed.
 	require.Equal(t, len(channels), s.a.Events["malformed_message"])
 	s.requireValue("first", "1")
 }

@@ -85,9 +85,7 @@ type leader struct {
 	weakReceiptCount uint64
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.
 	interactiveUntil host.Time
-	// needsHints says that replicas read the keys that memory does not serve.
-	needsHints bool
-	passCount  int
+	passCount        int
 }
 
 // startLeading logs the epoch's first entry, whose frame resolves inheritance.
@@ -120,7 +118,6 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	l.issuer.SpareRate = config.Options.SpareRate
 	l.issuer.MinBatchInterval = config.Options.MinBatchInterval
 	l.sequencer.Administer = l.administer
-	l.sequencer.ReadLoad.DetectDiskRead = config.DetectDiskRead
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
 	l.merger.GetRedundantIndex = l.grants.GetRedundantIndex

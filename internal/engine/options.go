@@ -31,9 +31,6 @@ type Options struct {
 	// SpareRate, in cost per second, is divided between the active users. Only the simulator sets MinBatchInterval.
 	SpareRate        uint64
 	MinBatchInterval time.Duration
-	// MaxReadLoad is how many workers the leader's reads from disk may keep busy before it asks the replicas for hints.
-	// With 0 it always asks.
-	MaxReadLoad float64
 	// StalledDiskTimeout is how long one log write may take before the leader resigns.
 	StalledDiskTimeout time.Duration
 	// TrustClocks answers default reads and accepts writes under a table grant on the lease alone, and STALE reads by
@@ -60,7 +57,6 @@ func DefaultOptions() Options {
 		SpillBytes:           64 << 20,
 		MaxUnreplicatedBytes: 8 << 30,
 		SpareRate:            overload.DefaultSpareRate,
-		MaxReadLoad:          2,
 		StalledDiskTimeout:   2 * time.Second,
 	}
 }

@@ -19,8 +19,7 @@ func (e *Engine) Receive(from api.NodeID, channel host.Channel, payload []byte) 
 		err = e.receiveReplication(from, payload)
 	case host.ChannelRequest:
 		err = e.receiveRequests(from, payload)
-	case host.ChannelHint:
-		err = e.receiveHintMessage(from, payload)
+	case host.ChannelRetired:
 	case host.ChannelMerge:
 		err = e.receiveMerge(from, payload)
 	default:

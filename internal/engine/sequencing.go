@@ -13,7 +13,7 @@ import (
 const (
 	// maxPassOperations take about half a millisecond. Confirmations, receipts and frames wait no longer for a backlog.
 	maxPassOperations = 384
-	// maxReadingBatches bounds the work that one stream gives to the workers of each node. Requests that need no
+	// maxReadingBatches bounds the work that one stream gives to the workers. Requests that need no
 	// worker do not wait for it.
 	maxReadingBatches = 32
 )
@@ -31,7 +31,6 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 	l.sequencer.AdvanceSpill(spillBytes)
 	l.sequencer.UnixMillis = e.readClusterTime(now)
 	l.sequencer.PassedMillis = cmp.Or(e.view.Time.PassedMicros/1000, e.config.Store.GetAppliedMillis())
-	l.updateHintDemand(now)
 	hasEndedWaiters := l.streams.dropEndedWaiters(l.tracker)
 	l.passCount++
 	start, operationBudget := e.host.Now(), maxPassOperations
@@ -45,8 +44,7 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 		}
 		start = l.recordSequencing(s, start)
 	}
-	deadline = min(l.advanceSnapshots(now), l.sequencer.Hints.Advance(now))
-	deadline = min(deadline, l.sequencer.AdvanceReads(now)) // The streams and the overdue hints have added their rows.
+	deadline = min(l.advanceSnapshots(now), l.sequencer.AdvanceReads(now)) // The streams have added their rows.
 	if operationBudget <= 0 {
 		l.issuer.ObserveLoopDelay(l.streams.getLoopDelay(now))
 		return now
@@ -98,7 +96,7 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadat
 // advanceReads starts the prefetch of further batches.
 func (s *stream) advanceReads(sequencer *txn.Sequencer) {
 	s.reading = slices.DeleteFunc(s.reading, func(batch *txn.Batch) bool { return !batch.IsReading() })
-	for s.prefetchedCount < s.openCount && len(s.reading) < maxReadingBatches*sequencer.Hints.CountReadingNodes() {
+	for s.prefetchedCount < s.openCount && len(s.reading) < maxReadingBatches {
 		batch := s.batches.At(s.prefetchedCount).opened
 		sequencer.Prefetch(batch)
 		if batch.IsReading() {

@@ -27,7 +27,9 @@ const (
 	ChannelReply                      // gateway.Gateway: reply batches from the leader
 	ChannelRebuild                    // engine.Engine: checkpoint transfer
 	ChannelMerge                      // engine.Engine: orphan reports and orphan logs
-	ChannelHint                       // engine.Engine: reads that replicas make for the leader
+	// ChannelRetired has no sender, and the engine discards its messages. A leader of release 0.4.0 asks replicas for rows
+	// on it, and reads them itself when no reply arrives. The number stays, because the rebuild's connections follow it.
+	ChannelRetired
 	ChannelCount
 )
 

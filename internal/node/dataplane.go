@@ -26,7 +26,6 @@ import (
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage/archive"
-	"github.com/tervola/quorate/internal/storage/diskio"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
@@ -95,7 +94,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	d.history = newHistoryService(d)
 	d.engine, err = i.machines.OpenEngine(d.engineLoop, engine.Config{
 		Link: i.machines.Control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine,
-		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder, DetectDiskRead: diskio.DetectDiskRead,
+		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder,
 		GetNonLogBytes: d.engineLoop.GetNonLogBytes,
 	})
 	if err != nil {

@@ -193,5 +193,5 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 
 // GetChannelName returns the name of channel in logs and metrics.
 func GetChannelName(channel host.Channel) string {
-	return [host.ChannelCount]string{"control", "replication", "request", "reply", "rebuild", "merge", "hint"}[channel.GetReceivingChannel()]
+	return [host.ChannelCount]string{"control", "replication", "request", "reply", "rebuild", "merge", "retired"}[channel.GetReceivingChannel()]
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
-	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
 
 var maxPosition = api.Position{Epoch: math.MaxUint64, Index: math.MaxUint64}
@@ -34,21 +33,6 @@ func newRequestBatch() RequestBatch {
 		{Kind: api.KindRange, Table: table, End: key, Limit: 9, Reverse: true, Consistency: api.After, Position: maxPosition},
 		{Kind: api.KindCancel, ID: api.RequestID{9}, User: "bo"},
 		{Kind: api.KindSwitchover, Author: &api.Author{Name: "cy", Credential: math.MaxUint64, Right: 3, Table: "*"}},
-	}}
-}
-
-func newHintQuery() HintQuery {
-	return HintQuery{Epoch: 7, SentAt: 8, Reads: []HintRead{
-		{HintID{math.MaxUint64, 0}, 1, []byte("k"), storedvalue.ReadOptions{MaxValueBytes: 9}},
-		{HintID{1, 2}, 3, []byte("l"), storedvalue.ReadOptions{VersionOnly: true, CounterOnly: true}},
-	}}
-}
-
-func newHints() Hints {
-	return Hints{Epoch: 7, SentAt: 8, Applied: maxPosition, Reads: []Hint{
-		{VersionOnly: true, Value: storedvalue.Value{Found: true, Version: maxPosition, ExpiresAt: 5, Data: []byte{}}},
-		{HintID: HintID{0, 1}},
-		{HintID: HintID{1, 0}, Value: storedvalue.Value{Found: true, Version: maxPosition, Data: make([]byte, 1000)}},
 	}}
 }
 
@@ -89,8 +73,6 @@ func checkRoundTrip[T any](t *testing.T, batch T, encode func(*T) []byte, decode
 
 func TestBatchesRoundTrip(t *testing.T) {
 	checkRoundTrip(t, newRequestBatch(), EncodeRequests, DecodeRequests)
-	checkRoundTrip(t, newHintQuery(), EncodeHintQuery, DecodeHintQuery)
-	checkRoundTrip(t, newHints(), EncodeHints, DecodeHints)
 	checkRoundTrip(t, newReplyBatch(), EncodeReplies, DecodeReplies)
 }
 
@@ -110,8 +92,6 @@ func TestDecodeRequestsRejectsInvalidFields(t *testing.T) {
 
 func FuzzDecodeBatches(f *testing.F) {
 	f.Add(EncodeRequests(new(newRequestBatch())))
-	f.Add(EncodeHintQuery(new(newHintQuery())))
-	f.Add(EncodeHints(new(newHints())))
 	f.Add(EncodeReplies(new(newReplyBatch())))
 	f.Add(EncodeEpochCheck(&EpochCheck{
 		Stream: StreamID{1, 2, 3}, Epoch: 4, MembershipVersion: 5, LastTag: 6, IsAnswer: true, Node: 7,
@@ -122,12 +102,6 @@ func FuzzDecodeBatches(f *testing.F) {
 		}
 		if batch, err := DecodeRequests(payload); err == nil {
 			checkRoundTrip(t, batch, EncodeRequests, DecodeRequests)
-		}
-		if query, err := DecodeHintQuery(payload); err == nil {
-			checkRoundTrip(t, query, EncodeHintQuery, DecodeHintQuery)
-		}
-		if hints, err := DecodeHints(payload); err == nil {
-			checkRoundTrip(t, hints, EncodeHints, DecodeHints)
 		}
 		if batch, err := DecodeReplies(payload); err == nil {
 			checkRoundTrip(t, batch, EncodeReplies, DecodeReplies)

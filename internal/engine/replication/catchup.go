@@ -141,16 +141,6 @@ func (p *Progress) isFedBy(node, source api.NodeID) bool {
 	return node == source
 }
 
-// ListCheckpointSources returns the nodes from which a reachable replica copies a checkpoint.
-func (p *Progress) ListCheckpointSources(now host.Time) (sources api.NodeSet) {
-	for node := range p.nodes.All() {
-		if r := &p.replicas[node]; r.Rebuilding && p.states.IsReachable(now, node) {
-			sources = sources.With(r.Source)
-		}
-	}
-	return sources
-}
-
 type feedCounts [api.MaxMembers]uint8
 
 // countFeeds returns for each source how many replicas other than node have been told to catch up from it.

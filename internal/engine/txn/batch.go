@@ -3,7 +3,6 @@ package txn
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/slicepool"
-	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -13,7 +12,7 @@ import (
 // the reads that memory serves. Most requests are then ready, and reach no worker.
 //
 //	Prepare ──> OpenBatch ──> Queue.Admit ──ready────────────────> sequenced
-//	                              └──> hints, or a worker's prefetch ──┘
+//	                              └───────> a worker's prefetch ───────┘
 //
 // A read is valid if the overlay holds every write that it may have missed. The overlay keeps those for an open batch,
 // but Prepare runs before the sequencer knows the batch. So OpenBatch compares the store's position before the reads
@@ -21,6 +20,9 @@ import (
 
 // maxPreparedValueBytes bounds the value that Prepare copies for a GET.
 const maxPreparedValueBytes = 16 << 10
+
+// maxPreparedOperations is the size of the largest transaction whose keys Prepare reads.
+const maxPreparedOperations = 16
 
 // Batch is a group of requests on its way through the sequencer.
 type Batch struct {
@@ -35,21 +37,17 @@ type Batch struct {
 	catalog *catalog
 	// readPosition was applied before Prepare made its first read.
 	readPosition api.Position
-	// missCount is the number of keys that Prepare did not find in memory.
-	missCount int
 
 	// The batch's reads see every applied write up to appliedIndex and every spilled one up to storedIndex.
 	appliedIndex, storedIndex uint64
 	queue                     *Queue
 	// The first admittedCount requests have been given to queue.
 	admittedCount, sequencedCount int
-	// workerWaitCount requests are in jobs, which may not have started, and hintWaitCount await hints.
-	workerWaitCount, hintWaitCount int
-	isReleased                     bool
+	// workerWaitCount requests are in jobs, which may not have started.
+	workerWaitCount int
+	isReleased      bool
 	// hasSplitJob says that a worker may still read the requests, although none waits for it.
 	hasSplitJob bool
-	// isExpiry says that the requests are the Expirer's. They take no hints, because they read whole rows.
-	isExpiry bool
 }
 
 // Release ends the batch's claim on the overlay.
@@ -100,14 +98,13 @@ func (p *Preparer) Prepare(requests []api.Request) *Batch {
 	for i := range batch.requests {
 		r := &batch.requests[i]
 		// The reads of a large transaction would hold back the stream's later batches.
-		if r.query != nil || len(r.Operations) > forward.MaxHintedOperations {
+		if r.query != nil || len(r.Operations) > maxPreparedOperations {
 			continue
 		}
 		err := readFromMemory(p.store, r)
 		if err != nil {
 			return nil // A worker repeats the read, and reports the error.
 		}
-		batch.missCount += r.countUnreadKeys()
 		r.markReadyIfRead()
 	}
 	return batch
@@ -138,7 +135,6 @@ func (s *Sequencer) OpenBatch(requests []api.Request, prepared *Batch) *Batch {
 		earlier.storedIndex = readIndex
 	}
 	s.batches.PushBack(batch)
-	s.ReadLoad.missCount += batch.missCount
 	return batch
 }
 

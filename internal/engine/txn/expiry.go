@@ -191,7 +191,6 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 			s.host.CountEvent("keys_expired")
 		}
 		scan.batch = s.OpenBatch(scan.requests, nil)
-		scan.batch.isExpiry = true
 		for i := range scan.batch.requests {
 			scan.batch.requests[i].transaction.PlanExpiry()
 		}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
-	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -18,6 +17,9 @@ import (
 // See journal/batched-reads.md.
 
 const (
+	// rowsPerJob is about how many rows a worker reads with one Store.GetRows. A larger batch saves no more CPU time,
+	// and makes each row wait for more others.
+	rowsPerJob = 16
 	// readsPerJob is how many reads a worker makes in series. A request with that many has a job of its own.
 	readsPerJob = 8
 	// maxCollectionDelay is how long a row job delays the next one, however long it runs.
@@ -44,21 +46,14 @@ type rowCollector struct {
 	dueAt        host.Time
 }
 
-// Prefetch assigns the reads that an open batch still needs to replicas and jobs. Call AdvanceReads after it.
+// Prefetch assigns the reads that an open batch still needs to jobs. Call AdvanceReads after it.
 func (s *Sequencer) Prefetch(batch *Batch) {
 	var queries readJob
 	for i := range batch.requests {
-		if r := &batch.requests[i]; r.state.isReading() && !s.Hints.requestHints(r) {
+		if r := &batch.requests[i]; r.state.isReading() {
 			s.assignJob(r, &queries)
 		}
 	}
-	s.startJob(&queries, func() {})
-}
-
-// prefetchRequest assigns the reads of one request to a job.
-func (s *Sequencer) prefetchRequest(r *prefetchedRequest) {
-	var queries readJob
-	s.assignJob(r, &queries)
 	s.startJob(&queries, func() {})
 }
 
@@ -75,8 +70,8 @@ func (s *Sequencer) AdvanceReads(now host.Time) (deadline host.Time) {
 	return deadline
 }
 
-// IsReading reports whether a worker or a replica has unfinished reads of the batch.
-func (b *Batch) IsReading() bool { return b.workerWaitCount > 0 || b.hintWaitCount > 0 }
+// IsReading reports whether a worker has unfinished reads of the batch.
+func (b *Batch) IsReading() bool { return b.workerWaitCount > 0 }
 
 // assignJob adds r to queries, to the collected rows, or to a job of its own. It starts a job that is full.
 func (s *Sequencer) assignJob(r *prefetchedRequest, queries *readJob) {
@@ -94,7 +89,7 @@ func (s *Sequencer) assignJob(r *prefetchedRequest, queries *readJob) {
 		}
 	default:
 		s.rows.next.addRequest(r, max(readCount, 1))
-		if s.rows.next.readCount >= storeread.RowsPerJob {
+		if s.rows.next.readCount >= rowsPerJob {
 			s.startRowJob()
 		}
 	}
@@ -131,12 +126,9 @@ func (s *Sequencer) startJob(job *readJob, onEnd func()) {
 func (s *Sequencer) runReads(requests []*prefetchedRequest, done func()) {
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
-		unixMillis: s.PassedMillis, detectDiskRead: s.ReadLoad.DetectDiskRead,
+		unixMillis: s.PassedMillis,
 	}
-	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.runJob(requests) }, func() {
-		s.ReadLoad.addSample(reader.keyCount, reader.keyDuration)
-		done()
-	})
+	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(requests) }, done)
 }
 
 // leaveJob undoes readJob.addRequest, once the request's reads are complete.

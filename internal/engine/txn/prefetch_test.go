@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -92,7 +91,7 @@ func TestFullJobsAndQueriesDoNotWaitForARowJob(t *testing.T) {
 	store := f.recordReads()
 	f.startReads(newGet("a"))
 	requests := []api.Request{newGetAfter("a")}
-	for i := range storeread.RowsPerJob + 1 {
+	for i := range rowsPerJob + 1 {
 		requests = append(requests, newGet(fmt.Sprint(i)))
 	}
 	batch := f.startReads(requests...)
@@ -126,20 +125,4 @@ func TestEachKeyOfAJobGetsItsOwnRow(t *testing.T) {
 		values = append(values, string(key.Value.Data))
 	}
 	require.Equal(t, []string{"2", "3", "", "1", "1"}, values)
-}
-
-// Single rows would overstate the load that the leader has without hints, so the hints would never end.
-func TestSampleDuringHintsFormsAFullJob(t *testing.T) {
-	f := newFixture(t)
-	f.enableHints()
-	store := f.recordReads()
-	for batch := range unhintedPeriod / storeread.RowsPerJob {
-		var requests []api.Request
-		for i := range storeread.RowsPerJob {
-			requests = append(requests, newGet(fmt.Sprint(batch, "/", i)))
-		}
-		f.startReads(requests...)
-		f.host.RunPending()
-	}
-	require.Equal(t, []string{"16 rows"}, store.calls)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"iter"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
@@ -21,22 +20,6 @@ type prefetcher struct {
 	awaitedTables *awaitedTableReader
 	isSpilled     bool
 	unixMillis    int64
-	// detectDiskRead is ReadLoad.DetectDiskRead.
-	detectDiskRead func(work func()) bool
-	// The job has spent keyDuration on reading keyCount keys. That is 0 if it has not read from the disk.
-	keyCount    int
-	keyDuration time.Duration
-}
-
-func (p *prefetcher) runJob(requests []*prefetchedRequest) (err error) {
-	if p.detectDiskRead == nil {
-		return p.readAll(requests)
-	}
-	mayHaveReadDisk := p.detectDiskRead(func() { err = p.readAll(requests) })
-	if !mayHaveReadDisk {
-		p.keyDuration = 0
-	}
-	return err
 }
 
 // readAll has three phases, so that the rows of all requests form one batch. Each request still makes its own reads in
@@ -90,11 +73,9 @@ func (p *prefetcher) readRows(requests []*prefetchedRequest) error {
 	if len(reads) == 0 {
 		return nil
 	}
-	start := p.host.Now()
 	if err := p.store.GetRows(reads); err != nil {
 		return err
 	}
-	p.keyCount, p.keyDuration = len(reads), p.host.Now()-start
 	for r, offset := range iterateUnreadKeys(requests) {
 		r.setValue(&r.keys[offset], reads[0].Value)
 		reads = reads[1:]

@@ -126,7 +126,6 @@ func (b *Batch) Abandon() {
 		r.state = stateDiscarded
 		r.endWait()
 	}
-	b.hintWaitCount = 0
 	b.Release()
 }
 

@@ -14,19 +14,17 @@ import (
 
 // requestState says how far a request has come. Only the state machine changes it, once the batch is open.
 //
-//	stateAwaitingHints        stateUnconfirmed
-//	      ↑ ↓                   ↑         ↓
-//	 stateReading ───────> stateReady ────┴──> stateSequenced or stateDiscarded
+//	                         stateUnconfirmed
+//	                           ↑         ↓
+//	stateReading ───────> stateReady ────┴──> stateSequenced or stateDiscarded
 //
 // Batch.Abandon moves a request from any state to stateDiscarded. The constants are in this order, so that one
-// comparison tells whether a read remains, or whether the state is final.
+// comparison tells whether the state is final.
 type requestState uint8
 
 const (
 	// stateReading means that a worker reads for the request, or is about to.
 	stateReading requestState = iota
-	// stateAwaitingHints means that a replica reads for the request. It counts in Batch.hintWaitCount.
-	stateAwaitingHints
 	// stateReady means that no read remains. The request waits at most for the earlier ones of its session.
 	stateReady
 	// stateUnconfirmed means that a write waits in Queue.unconfirmed for a round. It has changed nothing so far.
@@ -37,7 +35,7 @@ const (
 	stateDiscarded
 )
 
-func (s requestState) isReading() bool { return s < stateReady }
+func (s requestState) isReading() bool { return s == stateReading }
 
 func (s requestState) isFinal() bool { return s >= stateSequenced }
 
@@ -157,15 +155,6 @@ func (r *prefetchedRequest) countUnreadKeys() (count int) {
 		}
 	}
 	return count
-}
-
-func (r *prefetchedRequest) findUnreadKey() *evaluate.Key {
-	for i := range r.keys {
-		if r.keys[i].NeedsValue {
-			return &r.keys[i]
-		}
-	}
-	return nil
 }
 
 // describeRead returns the name of r.keys[offset], and what the request needs of its row.

@@ -39,7 +39,7 @@ type Appender interface {
 //     follows from the catalog alone, lays out the entry, and makes the reads that memory serves.
 //  2. OpenBatch registers the batch. From then on the overlay keeps every write that the batch's reads may miss, which
 //     is why this stage precedes the slow reads. If the overlay has already dropped one, the preparation is repeated.
-//  3. Prefetch (prefetch.go, hints.go) has workers or replicas make the remaining reads, in batches. Their results may
+//  3. Prefetch (prefetch.go) has workers make the remaining reads, in batches. Their results may
 //     be outdated by the time they are used, and stage 5 corrects that.
 //  4. Admit (queue.go) restores the order of each session, because reads finish in any order. Other sessions overtake.
 //  5. sequenceOnce handles one request without interruption, and that moment is its position in the serial order. It
@@ -78,7 +78,6 @@ type Sequencer struct {
 	// safeIndexScope commits the writes of unused_ids.go.
 	safeIndexScope *commit.Scope
 	Scopes         *Scopes
-	Hints          HintSource
 	// WriteRefusal, if set, answers every new write.
 	WriteRefusal *api.Error
 	// DiscardsRevocable leaves each new write under a revocable scope unanswered, with the later requests of its session.
@@ -88,7 +87,6 @@ type Sequencer struct {
 	DiskFullNodes api.NodeSet
 	// UnixMillis is the time from which a TTL counts, and PassedMillis the time by which it ends.
 	UnixMillis, PassedMillis int64
-	ReadLoad                 ReadLoad
 	// ttlWriteCount counts the operations with a TTL since the Expirer's last scan began.
 	ttlWriteCount int
 	// WeakIndex is the last write that a table grant could acknowledge.
@@ -137,7 +135,7 @@ func NewSequencer(
 	h host.Host, store storage.Store, log storage.Log, appender Appender, tracker *commit.Tracker, m *monitor.Monitor,
 	maxOverlayBytes int,
 ) *Sequencer {
-	s := &Sequencer{
+	return &Sequencer{
 		Scopes: newScopes(m), host: h, store: store, appender: appender, tracker: tracker,
 		awaitedTables:  newAwaitedTableReader(log),
 		overlayBytes:   fairshare.Accounts{Limit: maxOverlayBytes, HeadroomDivisor: overlayHeadroomDivisor},
@@ -149,11 +147,6 @@ func NewSequencer(
 		snapshots:      newSnapshotQueue(store, appender),
 		safeIndexScope: newSafeIndexScope("lost ID"),
 	}
-	s.Hints = HintSource{
-		host: h, appender: appender, readLocally: s.prefetchRequest,
-		filterSlotCount: maxOverlayBytes/overlayBytesPerSlot + 1,
-	}
-	return s
 }
 
 // SetState follows the control state, and logs the changes that affect apply. The first call therefore logs
@@ -164,7 +157,6 @@ func (s *Sequencer) SetState(state *metadata.State, getAwaited func(*metadata.Fe
 	s.environment = evaluate.Environment{Epoch: state.Epoch, Refresher: overlayRefresher{s}}
 	s.environment.Catalog = s.catalog.logged
 	s.Scopes.setState(state)
-	s.Hints.setState(state.Epoch, s.catalog.logged.Fenced)
 	if previous == nil || !reflect.DeepEqual(previous.logged, s.catalog.logged) {
 		s.appender.Append(&logentry.Entry{Kind: logentry.KindCatalog, Catalog: s.catalog.logged})
 	}

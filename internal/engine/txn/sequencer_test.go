@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
@@ -26,9 +25,8 @@ type fixture struct {
 	tracker   *commit.Tracker
 	sequencer *Sequencer
 	queue     *Queue
-	// deferralCount goes with each batch, and hints answer its query.
+	// deferralCount goes with each batch.
 	deferralCount uint64
-	hints         *forward.Hints
 	durable       api.NodeIndexes
 	entries       []*logentry.Entry
 	responses     []*api.Response
@@ -65,6 +63,10 @@ func (f *fixture) AddResponse() *api.Response {
 	return f.responses[len(f.responses)-1]
 }
 
+func newGet(key string) api.Request {
+	return api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte(key)}
+}
+
 func (f *fixture) prefetch(request api.Request) *Batch {
 	return f.open(request, nil)
 }
@@ -78,9 +80,6 @@ func (f *fixture) open(request api.Request, prepared *Batch) *Batch {
 	batch := f.sequencer.OpenBatch([]api.Request{request}, prepared)
 	batch.DeferralCount = f.deferralCount
 	f.sequencer.Prefetch(batch)
-	if batch.hintWaitCount > 0 {
-		f.answerQuery(f.hints)
-	}
 	f.finishReads()
 	return batch
 }

@@ -169,7 +169,6 @@ func (s *Sequencer) resume(pending *pendingWrite) {
 	s.host.CountEvent("write_resumed")
 	s.tracker.Resume(&pending.Transaction, index)
 	s.overlay.suspended.lastResumeIndex = index
-	s.Hints.filter.recordWrite(pending, index)
 }
 
 // releaseSuspended evicts the suspended entries whose outcome every prefetch sees at appliedIndex.

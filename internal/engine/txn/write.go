@@ -156,7 +156,6 @@ func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
 	pending.Leader = s.state.Leader
 	pending.account = s.overlayBytes.GetAccount(s.caller.User)
 	s.overlay.add(pending)
-	s.Hints.filter.recordWrite(pending, pending.Index)
 
 	var grantThreshold time.Duration
 	s.tableIDs = s.tableIDs[:0]

@@ -112,7 +112,6 @@ var mutations = []mutation{
 	{"overlay_supersedes_intent", "engine/txn/overlay.go", "o.supersedeOlder(link)\n", "\n"},
 	{"epoch_drops_intents", "storage/kvstore/apply.go", "a.closeEarlierIntents(&frame.Header, previousEpoch)", "_ = previousEpoch"},
 	disableCondition("local_read_avoids_intent", "engine/localread.go", "hasIntent || addedAfter != addedBefore"),
-	{"hint_follows_copy", "engine/txn/suspension.go", "s.Hints.filter.recordWrite(pending, index)", ""},
 	disableCondition("merge_counts_resumed", "engine/merge/selector.go", "resumeIndex != 0"),
 
 	// Grants.
@@ -330,16 +329,6 @@ var mutations = []mutation{
 	{"age_gap_while_apply_stalls", "engine/contact.go", "max(horizon.StaleIndex, ages.marks.GetStaleIndex())", "horizon.StaleIndex"},
 	disableCondition("overtaken_get_is_unchanged", "gateway/order.go", "c.firstContact.Less(response.Version)"),
 	disableCondition("resent_read_is_in_order", "gateway/order.go", "call.isRead() && hasLaterObservation"),
-
-	// Hints.
-	{"hint_key_is_unchanged", "engine/txn/hints.go", "= isUnchanged &&", "= (isUnchanged || true) &&"},
-	disableCondition("hint_is_of_this_epoch", "engine/txn/hints.go", "applied.Epoch != s.epoch"),
-	disableCondition("hint_follows_merge", "engine/txn/hints.go", "applied.Index < s.filter.minIndex"),
-	forceCondition("hint_table_is_not_fenced", "engine/txn/hints.go", "!slices.Contains(s.fencedTables, key.Table)"),
-	forceCondition("hint_has_value", "engine/txn/hints.go", "options.VersionOnly || !hint.VersionOnly"),
-	forceCondition("hint_names_key", "engine/txn/hints.go", "bytes.Equal(recent.key, r.Operations[i].Key)"),
-	forceCondition("hint_names_table", "engine/txn/hints.go", "recent.table == key.Table"),
-	disableCondition("hint_answers_this_leader", "engine/txn/hint_queries.go", "hints.Epoch != s.epoch"),
 
 	// Relays.
 	{"shard_carries_epoch", "engine/receive.go", "!e.hasRoleIn(message.Epoch):\n\tcase message.Confirm",

@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tervola/quorate/internal/host"
 )
 
 // waitForSource returns the node that the replica's status names after prefix.
@@ -76,34 +73,6 @@ func TestCatchUpConvergesWhenEachReadTakes200Milliseconds(t *testing.T) {
 	s.startBacklog(6*time.Second, 5)
 	s.findNode("a2").extraDiskDelay = 200 * time.Millisecond
 	require.Less(t, s.measureCatchUp(time.Minute), 5*time.Second)
-}
-
-func TestReplicaReadsNoHintsUntilItHasAppliedItsBacklog(t *testing.T) {
-	s := newScenario(t, threeNodes, enableHints)
-	replica, queryCount, keyCount := s.findNode("a3"), 0, 0
-	s.network.addFault(&linkFault{matches: func(m *message) bool {
-		if m.receiver == replica && m.channel == host.ChannelHint {
-			queryCount++
-		}
-		return false
-	}})
-	countQueries := func() int {
-		for range 30 {
-			s.commitWrite("majority", newPut("bookings", "k", "v"))
-			s.runFor(100 * time.Millisecond)
-		}
-		queryCount = 0
-		for range 64 {
-			keyCount++
-			s.startCall("a1", newGet("bookings", fmt.Sprint(keyCount)))
-		}
-		s.runFor(100 * time.Millisecond)
-		return queryCount
-	}
-	replica.setStalled(true, host.QueueApply)
-	require.Zero(t, countQueries())
-	replica.setStalled(false, host.QueueApply)
-	require.Positive(t, countQueries())
 }
 
 func TestCheckpointComesFromTheStoreWithTheLeastPressure(t *testing.T) {

@@ -30,7 +30,7 @@ func newChannelFault(selectLinks func(api.NodeSet) func(*message) bool, channels
 	return func(s *loadScenario, side api.NodeSet) { s.dropMessages(matchChannels(selectLinks(side), channels...)) }
 }
 
-var dataChannels = []host.Channel{host.ChannelReplication, host.ChannelRequest, host.ChannelReply, host.ChannelHint}
+var dataChannels = []host.Channel{host.ChannelReplication, host.ChannelRequest, host.ChannelReply}
 
 // newPacketFault spares the control channel, on which a large message would soon end the lease.
 func newPacketFault(

@@ -162,7 +162,6 @@ func drawEngineOptions(random randomSource) engine.Options {
 	options.BatchInterval = drawElement(random, options.BatchInterval, 3*time.Millisecond)
 	options.MaxBatchBytes = drawElement(random, 64, 512, options.MaxBatchBytes)
 	options.Compression = drawElement(random, logentry.CompressionNone, logentry.CompressionS2)
-	options.MaxReadLoad = drawElement(random, 0, 0, options.MaxReadLoad)
 	options.SpillBytes = drawElement(random, 1, 1024, options.SpillBytes)
 	if random.drawBool(0.1) {
 		options.MaxOverlayBytes = 16 << 10

@@ -52,7 +52,7 @@ func (f *faultInjector) partitionPartially(target *node) {
 }
 
 func (f *faultInjector) blockChannel(target *node) {
-	side, channel := f.drawSide(target), host.Channel(f.random.IntN(int(host.ChannelCount)))
+	side, channel := f.drawSide(target), host.Channel(f.random.IntN(int(host.ChannelRetired)))
 	f.tracef("fault: channel %d", channel)
 	f.blockMessages(matchChannels(f.drawDirections(side), channel))
 }
