@@ -18,7 +18,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// Config holds the settings of each part of a Node. NewNode sets RESP.Links and RESP.SharesCores.
+// Config holds the settings of each part of a Node. NewNode sets RESP.Links.
 type Config struct {
 	Service service.Config
 	Backend nodebackend.Config
@@ -39,7 +39,7 @@ func NewNode(config Config) *Node {
 	n := new(Node)
 	n.Service, n.Backend = nodebackend.New(config.Service, config.Backend)
 	n.Links = linkserver.New(n.Service, n.Backend, config.Links)
-	config.RESP.Links, config.RESP.SharesCores = n.Links, true
+	config.RESP.Links = n.Links
 	n.RESP = respserver.New(n.Service, config.RESP)
 	return n
 }

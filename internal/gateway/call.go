@@ -30,9 +30,8 @@ type Call struct {
 	BufferBytes int
 	// Address is the client's. With Request.User, it selects the share of Options.MaxBytes.
 	Address netip.Addr
-	// Ticket and IsShed belong to the caller's overload.Controller. A call with IsShed is never submitted.
+	// Ticket belongs to the caller's overload.Controller.
 	Ticket overload.Ticket
-	IsShed bool
 	// IsPaced says that the caller collects calls until GetNextBatchTime itself, so that pacing does not hold this one.
 	IsPaced bool
 	// Session is the client's connection, or nil for a call that is ordered with no other.

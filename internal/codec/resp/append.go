@@ -83,12 +83,21 @@ func AppendSimple(buffer []byte, text string) []byte { return appendTextLine(buf
 // so it can neither end the line early nor control a terminal.
 func AppendError(buffer []byte, text string) []byte { return appendTextLine(buffer, '-', text) }
 
+// AppendErrorWith is AppendError for text between prefix and suffix, which have no control characters.
+func AppendErrorWith(buffer []byte, prefix string, text []byte, suffix string) []byte {
+	buffer = appendPrintable(append(append(buffer, '-'), prefix...), text)
+	return append(append(buffer, suffix...), '\r', '\n')
+}
+
 func appendTextLine(buffer []byte, marker byte, text string) []byte {
-	buffer = append(buffer, marker)
+	return append(appendPrintable(append(buffer, marker), text), '\r', '\n')
+}
+
+func appendPrintable[T Text](buffer []byte, text T) []byte {
 	for i := range len(text) {
 		buffer = append(buffer, max(text[i], ' '))
 	}
-	return append(buffer, '\r', '\n')
+	return buffer
 }
 
 func appendNumberLine(buffer []byte, marker byte, number int64) []byte {

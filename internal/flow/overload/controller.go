@@ -2,7 +2,7 @@
 // refused. The measurements behind it are in journal/admission-credits.md and journal/overload.md.
 //
 //	leader:   pressure ──> Issuer ──Credits──> each gateway
-//	gateway:  request ──> Share.Admit ──> Queue ──window──> leader
+//	gateway:  socket ──> Share.MustRefuse ──> Share.Admit ──> Queue ──window──> leader
 //
 // Only the process that holds a client's socket runs a Controller, so nothing sheds in series. A request beyond its
 // user's window waits in the Queue, for up to MaxAge. What happens next depends on how its client sends:
@@ -11,7 +11,7 @@
 //     waits, and a deep one is not read.
 //   - A pool that times out, closes and resends is a closed loop that waiting does not slow. Once a user's clients do
 //     that, its requests wait only for a part of their timeout, in the Queue and in the cluster.
-//   - An open loop ignores replies, so its backlog grows until the shedder refuses some of it.
+//   - An open loop ignores replies, so its backlog grows, in the Queue or in the sockets, until some of it is refused.
 package overload
 
 import (
@@ -134,7 +134,7 @@ func (c *Controller) sampleShares(now host.Time) {
 	for _, value := range c.shares.Range {
 		s := value.(*Share)
 		s.takeSample(now)
-		isShedding = isShedding || s.isShedding.Load()
+		isShedding = isShedding || s.isRefusing || s.shedder.isActive()
 		isCongested = isCongested || s.backlog.Load() > s.getLongBacklog()
 	}
 	c.isShedding.Store(isShedding)

@@ -55,11 +55,14 @@ func newQueueModel() *queueModel {
 func (q *queueModel) getShare() *Share { return q.controller.GetShare("") }
 
 func (q *queueModel) sendWrite(isBlocked bool) {
-	ticket, isAdmitted := q.getShare().Admit(q.now, &api.Request{Kind: api.KindWrite}, 0, !q.isClosedLoop)
-	request := &modelRequest{Ticket: ticket, isBlocked: isBlocked}
-	if !isAdmitted {
+	share, write := q.getShare(), &api.Request{Kind: api.KindWrite}
+	if share.MustRefuse(0, !q.isClosedLoop) {
+		share.CountRefusal(write, 0)
 		q.refusedCount++
-	} else if !q.held.HoldRequest(q.now, request) {
+		return
+	}
+	request := &modelRequest{Ticket: share.Admit(q.now, write, 0, !q.isClosedLoop), isBlocked: isBlocked}
+	if !q.held.HoldRequest(q.now, request) {
 		q.releaseRequest(request, nil)
 	}
 }

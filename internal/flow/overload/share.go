@@ -3,6 +3,7 @@ package overload
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
@@ -11,7 +12,7 @@ import (
 // Share is one user's part of a Controller. It has its own window, so a user is never paused, held or refused for the
 // requests of another. A bound on memory applies to a user only once that user holds an equal part of it.
 //
-// Admit and MustPause are safe on any goroutine; the other methods belong to the server's loop.
+// Its exported methods are safe on any goroutine; the others belong to the server's loop.
 type Share struct {
 	controller *Controller
 	user       string
@@ -28,6 +29,11 @@ type Share struct {
 	shedder        shedder
 	isShedding     atomic.Bool
 	timeouts       timeoutEstimate
+	// ageLimit is the time.Duration of timeouts at the last sample.
+	ageLimit atomic.Int64
+	// isRefusing lasts until longDelay after refusedAt, which is the end of the last sample with a refusal.
+	isRefusing bool
+	refusedAt  host.Time
 }
 
 // Ticket is a request's part of the backlog. It must not be copied between TrySubmit and Release.
@@ -55,6 +61,7 @@ func (c *Controller) GetShare(user string) *Share {
 	if !exists {
 		created := &Share{controller: c, user: user}
 		created.updateWindow(new(Upstream))
+		created.ageLimit.Store(int64(MaxAge))
 		share, _ = c.shares.LoadOrStore(user, created)
 	}
 	return share.(*Share)
@@ -85,8 +92,14 @@ func (s *Share) takeSample(now host.Time) {
 		s.rate += rateWeight * (rate - s.rate)
 		s.lastRate = rate
 	}
+	refusedCost := s.refusedCost.Swap(0)
+	if refusedCost > 0 {
+		s.refusedAt = now
+	}
+	s.isRefusing = refusedCost > 0 || (s.isRefusing && now-s.refusedAt < longDelay)
+	s.ageLimit.Store(int64(s.timeouts.getAgeLimit(now)))
 	s.shedder.observeSample(&sample{
-		end: now, servedCost: s.servedCost, refusedCost: s.refusedCost.Swap(0), rate: rate, meanRate: s.rate,
+		end: now, servedCost: s.servedCost, refusedCost: refusedCost, rate: rate, meanRate: s.rate,
 		openBacklog: s.openBacklog.Load(), longBacklog: s.getLongBacklog(),
 		wasStalled: c.wasStalled,
 	})
@@ -118,20 +131,36 @@ func (t *Ticket) countBacklog(sign int64) {
 	}
 }
 
-// Admit counts a request of size bytes, or reports that it must be refused.
-func (s *Share) Admit(now host.Time, request *api.Request, size int, isOpenLoop bool) (ticket Ticket, isAdmitted bool) {
-	cost := int64(1 + size/bytesPerCost + len(request.Operations)/operationsPerCost)
-	if isOpenLoop && s.mustRefuse() {
-		s.refusedCost.Add(cost)
-		return Ticket{Share: s, StartedAt: now}, false
-	}
-	ticket = Ticket{Share: s, StartedAt: now, cost: cost, isWrite: request.Kind == api.KindWrite, isOpenLoop: isOpenLoop}
-	ticket.countBacklog(1)
-	return ticket, true
+func computeCost(request *api.Request, size int) int64 {
+	return int64(1 + size/bytesPerCost + len(request.Operations)/operationsPerCost)
 }
 
-func (s *Share) mustRefuse() bool {
-	return (s.isShedding.Load() && s.backlog.Load() >= s.window.Load()) || s.exceedsBacklog(s.controller.getMaxBacklog())
+// MustRefuse reports whether the next request must be refused. inputDelay is how long it has waited in its socket
+// because the server had no time to read it. The decision needs nothing of the request, so it can precede all work.
+//
+// The backlog shows that the cluster is the bottleneck, and inputDelay that this server is. Refusing late input is much
+// faster than serving it, so inputDelay settles at its limit, and all remaining CPU time goes to admitted requests.
+func (s *Share) MustRefuse(inputDelay time.Duration, isOpenLoop bool) bool {
+	if inputDelay > time.Duration(s.ageLimit.Load()) {
+		return true
+	}
+	isWindowExceeded := s.isShedding.Load() && s.backlog.Load() >= s.window.Load()
+	return isOpenLoop && (inputDelay > longDelay || isWindowExceeded || s.exceedsBacklog(s.controller.getMaxBacklog()))
+}
+
+// CountRefusal follows a MustRefuse that has returned true, for a request of size bytes.
+func (s *Share) CountRefusal(request *api.Request, size int) {
+	s.refusedCost.Add(computeCost(request, size))
+}
+
+// Admit adds a request of size bytes that has arrived at arrivedAt to the backlog.
+func (s *Share) Admit(arrivedAt host.Time, request *api.Request, size int, isOpenLoop bool) Ticket {
+	ticket := Ticket{
+		Share: s, StartedAt: arrivedAt, cost: computeCost(request, size), isWrite: request.Kind == api.KindWrite,
+		isOpenLoop: isOpenLoop,
+	}
+	ticket.countBacklog(1)
+	return ticket
 }
 
 // MustPause reports whether a closed loop with pendingCount unanswered requests should wait before its next one.

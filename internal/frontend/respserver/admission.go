@@ -3,12 +3,18 @@ package respserver
 import (
 	"errors"
 	"io"
+	"strings"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/overload"
+	"github.com/tervola/quorate/internal/frontend/service"
+	"github.com/tervola/quorate/internal/gateway"
 )
 
-// This file tells a connection's service.Admission how its client behaves, and pauses the reader when that asks for it.
+// This file tells a connection's service.Admission how its client behaves, and refuses commands or pauses the reader
+// when that asks for it.
 
 // saturationPollInterval bounds how long a connection without replies stays paused after the backlog has gone.
 const saturationPollInterval = 100 * time.Millisecond
@@ -54,6 +60,47 @@ func (p *pipeline) findUnansweredTicket() *overload.Ticket {
 // classifyRead follows the dispatch of one read.
 func (c *connection) classifyRead(isDrained bool) {
 	c.admission.ObserveRead(!c.inputAge.arrivedAfter.IsZero(), isDrained)
+}
+
+// A server that is offered five times its capacity refuses four requests for each one that it serves. So a refusal is
+// formatted in advance, except for the request ID, and neither copies its request nor reaches the loop.
+var (
+	overloadReply = appendError(nil, overload.ErrOverloaded)
+	// No error text has an @.
+	replyBeforeID, replyAfterID, _ = strings.Cut(overload.ErrOverloaded.ExplainToResender([]byte("@")).FormatReply(), "@")
+)
+
+// refuseCommand answers a data command with overload.ErrOverloaded.
+func (d *dispatcher) refuseCommand(access *service.Access, specification *commandSpecification) {
+	c, call := d.connection, &d.refused
+	defer func() {
+		clear(call.Request.Operations)
+		*call = gateway.Call{Request: api.Request{Operations: call.Request.Operations[:0]}}
+	}()
+	err := d.parser.parseCall(specification, d.arguments, call)
+	if err != nil {
+		d.addReply(nil, err)
+		return
+	}
+	for _, argument := range d.arguments {
+		call.BufferBytes += len(argument)
+	}
+	access.CountRefusal(&c.admission, call)
+	d.isForwarded = true
+	cmd := d.commands.last
+	if cmd == nil || !cmd.isRefusal || len(cmd.storage) >= minCommandWeight/2 {
+		cmd = newCommand(c)
+		cmd.isRefusal = true
+		cmd.ready.Store(true)
+		cmd.chargeIfBlocked(0, len(d.calls) > 0)
+		d.addCommand(cmd)
+		d.hasLocalReply = true
+	}
+	if id := call.IDText; service.HasClientID(call) {
+		cmd.storage = resp.AppendErrorWith(cmd.storage, replyBeforeID, id[:min(len(id), api.MaxRequestIDBytes)], replyAfterID)
+	} else {
+		cmd.storage = append(cmd.storage, overloadReply...)
+	}
 }
 
 // pauseClosedLoop leaves a closed loop's further commands in its socket while the server's backlog is long.

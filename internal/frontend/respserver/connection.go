@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -71,6 +72,12 @@ type connection struct {
 	admission service.Admission
 	// worker is the poller's goroutine while that acts as the reader, and otherwise nil.
 	worker *pollWorker
+	// inputDelay is how long the input that worker reads has waited in its readQueue. It is 0 without a worker.
+	inputDelay time.Duration
+	// readableAt is the time at which the connection entered a readQueue, or 0 if it is in none.
+	readableAt host.Time
+	// hasHungUp says that the poller has seen an error or the end of input, which no further event will report.
+	hasHungUp bool
 	// readsBeforePolling is the number of small reads after which the connection enters the poller.
 	readsBeforePolling int
 	// isIdentified says that accepted is charged to a user.

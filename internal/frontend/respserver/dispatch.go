@@ -8,6 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/frontend/service"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -38,8 +39,10 @@ type dispatcher struct {
 	hasLocalReply bool
 	// isClosing says that the current command is the connection's last.
 	isClosing bool
-	// isForwarded says that the current command has become a call.
+	// isForwarded says that the current command has become a call, or has been refused in place of that.
 	isForwarded bool
+	// refused is where refuseCommand parses.
+	refused gateway.Call
 }
 
 // dispatchInput starts every complete command in input and returns their total size.
@@ -140,6 +143,8 @@ func (d *dispatcher) startCommand(login *loginCheck, specification *commandSpeci
 	}
 	switch {
 	case d.rejectCommand(login, specification):
+	case specification.parse != nil && login.access.MustRefuse(&c.admission, c.inputDelay):
+		d.refuseCommand(&login.access, specification)
 	case specification.parse != nil:
 		d.forwardCommand(login.access, specification)
 	default:
@@ -202,7 +207,7 @@ func (d *dispatcher) forwardCommand(access service.Access, specification *comman
 	err := d.parser.parseCall(specification, d.arguments, call)
 	if err == nil {
 		err = access.PrepareCall(c.accepted.Context, call, &c.admission, service.Input{
-			ReadAt: d.readAt, HasWaited: !c.inputAge.arrivedAfter.IsZero(), BeforeWait: d.prepareToBlock,
+			ReadAt: d.readAt, Delay: c.inputDelay, HasWaited: !c.inputAge.arrivedAfter.IsZero(), BeforeWait: d.prepareToBlock,
 			MayOverwriteValues: true,
 		})
 	}

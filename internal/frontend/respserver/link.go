@@ -2,7 +2,6 @@ package respserver
 
 import (
 	"io"
-	"math"
 	"time"
 
 	"github.com/tervola/quorate/internal/frontend/linkserver"
@@ -20,7 +19,7 @@ func runRouter(d *dispatcher, _ service.Access, arguments [][]byte) ([]byte, err
 		d.prepareToBlock()
 		c.waitForReplies(0)
 		c.isLink.Store(true)
-		c.socket.remainingReadCount = math.MaxInt
+		c.socket.readMode = readBlocking
 		d.closeConnection()
 		return &linkConn{Reader: c.stream, connection: c}
 	})

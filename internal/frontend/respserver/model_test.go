@@ -76,7 +76,7 @@ func newServerModel(t *testing.T) *serverModel {
 		}
 	}}
 	_, m.cluster.Backend = nodebackend.New(config, nodebackend.Config{MaxInputAge: time.Hour})
-	m.Server = New(service.New(config, m.cluster), Config{SharesCores: true})
+	m.Server = New(service.New(config, m.cluster), Config{})
 	rights := map[string]string{"*": "write"}
 	users := []metadata.User{{Name: "first", Rights: rights}, {Name: "second", Rights: rights}}
 	m.service.SetState(&metadata.State{Users: users})

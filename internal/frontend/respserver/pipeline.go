@@ -31,6 +31,8 @@ type command struct {
 	// If forwarded is set, storage holds call's arguments. Otherwise it holds the encoded reply.
 	forwarded bool
 	storage   []byte
+	// isRefusal says that storage holds the overload replies of consecutive commands.
+	isRefusal bool
 	// parts, if set, is a large encoded reply in place of storage. Nothing modifies the bytes of its elements.
 	parts [][]byte
 	// withTTL is RANGE's option, which affects only the encoding of the reply.

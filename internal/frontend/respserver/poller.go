@@ -3,25 +3,36 @@ package respserver
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/host"
 )
 
 const (
-	// A read above maxPolledReadBytes is worth a goroutine, which also spreads such reads over the cores.
-	maxPolledReadBytes = 16 << 10
+	// A connection that sends more than maxPolledReadBytes at once, or in polledReadInterval, is worth a goroutine,
+	// which also spreads such reads over the cores.
+	maxPolledReadBytes, polledReadInterval = 16 << 10, 10 * time.Millisecond
 	// pollerReentryReads keeps a connection with mixed reads from entering and leaving each time.
 	pollerReentryReads = 8
 	// workerShare is the number of connections that one goroutine reads in a round.
 	workerShare = 32
+	// roundShare is the number of connections of one service.TrafficClass in a round, for each core.
+	roundShare = 128
+	// maxEventCount bounds the events of one system call.
+	maxEventCount = 1024
 )
 
 // poller reads the connections that send small, complete commands, once per batch of the gateway. So a
 // command costs one read and no wakeup, and waits in the kernel instead of the gateway's queue. See
 // journal/client-sockets.md.
+//
+// Admitted work comes first. A round is short, and if connections are left over, the next one waits until the process
+// has nothing else to run. So an overload accumulates in the sockets, where it costs nothing, and where the requests of a
+// connection come to share one read and one write. See journal/overload.md.
 //
 // The poller runs the same reader as a connection's own goroutine does. When that reader must wait, it
 // keeps the current goroutine, and the poller continues on a new one.
@@ -34,15 +45,18 @@ type poller struct {
 
 	// mutex guards the next three fields. set is nil before the first use, after Shutdown, and on a
 	// platform without epoll.
-	mutex       sync.Mutex
-	started     bool
-	set         *pollSet
-	connections map[int]*connection
+	mutex   sync.Mutex
+	started bool
+	set     *pollSet
+	// connections is indexed by descriptor.
+	connections []*connection
 
 	// workerCount counts the round's unfinished workers. The last to finish starts the next round.
 	workerCount   atomic.Int64
 	roundHasCalls atomic.Bool
-	readBudget    readBudget
+	// readQueue and round belong to the goroutine that starts a round.
+	readQueue readQueue
+	round     []*connection
 }
 
 // pollWorker is a goroutine that reads its share of a round, unless a connection takes it over.
@@ -54,9 +68,15 @@ type pollWorker struct {
 
 func newPoller(server *Server) *poller {
 	return &poller{
-		server: server, resumed: make(chan host.Time, 1), connections: map[int]*connection{},
-		pause: func() { server.pollerPaused = true }, readBudget: readBudget{countCores: countUsableCores},
+		server: server, resumed: make(chan host.Time, 1),
+		pause: func() { server.pollerPaused = true },
 	}
+}
+
+// getMaxPolledBytes does not count input that has accumulated only because the poller was late. An overload would
+// otherwise give every connection a goroutine, and those would compete with the admitted work.
+func (c *connection) getMaxPolledBytes() int {
+	return maxPolledReadBytes * int(1+c.inputDelay/polledReadInterval)
 }
 
 // enterPoller reports whether the poller reads c from now on. If so, the caller is no longer its reader.
@@ -64,6 +84,9 @@ func (c *connection) enterPoller() bool {
 	if c.needsAuthentication() {
 		c.readsBeforePolling--
 		return false // Only a goroutine's reads have the timeout of a login, and a login can end.
+	}
+	if c.hasHungUp {
+		return false
 	}
 	if c.worker != nil {
 		c.worker = nil
@@ -85,7 +108,7 @@ func (c *connection) leavePoller() {
 	}
 	p, worker := c.server.poller, c.worker
 	worker.replaced = true
-	c.worker = nil
+	c.worker, c.inputDelay = nil, 0
 	p.removeConnection(c)
 	// The connection's later calls must not overtake those that the worker holds.
 	p.collectCalls(worker)
@@ -105,6 +128,9 @@ func (p *poller) addConnection(c *connection) bool {
 		c.socket.attachFile()
 		return false
 	}
+	if missingCount := c.socket.descriptor + 1 - len(p.connections); missingCount > 0 {
+		p.connections = append(p.connections, make([]*connection, missingCount)...)
+	}
 	p.connections[c.socket.descriptor] = c
 	return true
 }
@@ -114,7 +140,8 @@ func (p *poller) addConnection(c *connection) bool {
 func (p *poller) wakeConnection(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if descriptor := c.socket.getDescriptor(); p.connections[descriptor] == c {
+	descriptor := c.socket.getDescriptor()
+	if descriptor >= 0 && descriptor < len(p.connections) && p.connections[descriptor] == c {
 		p.set.wakeDescriptor(descriptor)
 	}
 }
@@ -123,7 +150,7 @@ func (p *poller) removeConnection(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.set.removeDescriptor(c.socket.descriptor)
-	delete(p.connections, c.socket.descriptor)
+	p.connections[c.socket.descriptor] = nil
 	c.socket.attachFile()
 }
 
@@ -166,13 +193,32 @@ func (p *poller) runWorker(connections []*connection) {
 
 // startRound waits for readable connections, and returns the caller's share. That is empty after Shutdown.
 func (p *poller) startRound() []*connection {
-	descriptors := p.waitForDescriptors()
-	readable := make([]*connection, len(descriptors))
-	p.mutex.Lock()
-	for i, descriptor := range descriptors {
-		readable[i] = p.connections[descriptor]
+	for {
+		events, isOpen := p.set.collectEvents(p.readQueue.isEmpty())
+		if !isOpen {
+			return nil
+		}
+		now := p.server.service.ReadClock()
+		p.mutex.Lock()
+		for _, event := range events {
+			c := p.connections[event.getDescriptor()]
+			c.hasHungUp = c.hasHungUp || event.isHangUp()
+			p.readQueue.pushConnection(c, now)
+		}
+		p.mutex.Unlock()
+		if len(events) == maxEventCount {
+			continue
+		}
+		clear(p.round)
+		p.round = p.readQueue.popRound(p.round[:0], roundShare*runtime.GOMAXPROCS(0), now)
+		if len(p.round) > 0 {
+			return p.startWorkers(p.round)
+		}
 	}
-	p.mutex.Unlock()
+}
+
+// startWorkers returns the caller's share of readable.
+func (p *poller) startWorkers(readable []*connection) []*connection {
 	p.workerCount.Store(1)
 	for ; len(readable) > workerShare; readable = readable[workerShare:] {
 		p.workerCount.Add(1)
@@ -196,17 +242,17 @@ func (p *poller) collectCalls(worker *pollWorker) {
 
 // finishRound gives the calls to the gateway, and pauses until the gateway is ready for its next batch.
 func (p *poller) finishRound() {
-	if !p.roundHasCalls.Swap(false) {
-		return
-	}
-	server := p.server
-	server.service.PostAndRun(p.pause)
-	select {
-	case nextRoundAt := <-p.resumed:
-		if delay := nextRoundAt - server.service.ReadClock(); delay > 0 {
-			p.set.sleep(delay)
+	var delay time.Duration
+	if clients := p.server.service; p.roundHasCalls.Swap(false) {
+		clients.PostAndRun(p.pause)
+		select {
+		case nextRoundAt := <-p.resumed:
+			delay = nextRoundAt - clients.ReadClock()
+		case <-clients.GetShutdownContext().Done():
 		}
-	case <-server.service.GetShutdownContext().Done():
+	}
+	if !p.readQueue.isEmpty() || p.server.service.IsShedding() || delay > 0 {
+		p.set.sleep(delay)
 	}
 }
 
@@ -224,8 +270,11 @@ func (p *poller) releaseConnections() {
 	defer p.mutex.Unlock()
 	p.set.close()
 	for _, c := range p.connections {
-		c.socket.attachFile()
-		go c.runReader()
+		if c != nil {
+			c.inputDelay = 0
+			c.socket.attachFile()
+			go c.runReader()
+		}
 	}
 	p.set = nil
 	p.connections = nil

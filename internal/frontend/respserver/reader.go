@@ -69,12 +69,12 @@ func (c *connection) readCommands() (err error) {
 	} else {
 		buffer.useIdleBuffer()
 	}
-	for {
+	for polledBytes := 0; ; {
 		if c.worker == nil {
 			c.setReadTimeout(buffer.isLarge() || c.needsAuthentication())
 		}
 		previousBytes := len(buffer.data)
-		readErr := c.fillBuffer(&buffer)
+		readErr := c.fillBuffer(&buffer, readFirst)
 		if readErr == nil && buffer.isLarge() {
 			readErr = buffer.pacer.paceRead(c.accepted.Context, c, len(buffer.data)-previousBytes)
 		}
@@ -97,9 +97,16 @@ func (c *connection) readCommands() (err error) {
 			c.localBytes = 0
 			c.inputAge.advanceMark(&c.socket)
 		}
-		if consumed > maxPolledReadBytes {
+		if c.worker == nil {
+			polledBytes = 0
+		}
+		switch polledBytes += consumed; {
+		case polledBytes > c.getMaxPolledBytes():
 			c.readsBeforePolling = pollerReentryReads
-		} else if consumed == len(buffer.data) && !filled && buffer.releaseHold() && c.enterPoller() {
+		case c.worker != nil && filled && consumed > 0:
+			buffer.data = append(buffer.data[:0], buffer.data[consumed:]...)
+			continue
+		case consumed == len(buffer.data) && !filled && buffer.releaseHold() && c.enterPoller():
 			return nil
 		}
 		c.leavePoller()
@@ -112,9 +119,9 @@ func (c *connection) readCommands() (err error) {
 	}
 }
 
-// fillBuffer reads from the socket at most once. Unless it fills the buffer, TLS then holds no complete record.
-func (c *connection) fillBuffer(buffer *readBuffer) error {
-	c.socket.remainingReadCount = 1
+// fillBuffer waits at most once. Unless it fills the buffer, it has emptied the socket, and TLS holds no complete record.
+func (c *connection) fillBuffer(buffer *readBuffer, mode readMode) error {
+	c.socket.readMode = mode
 	for len(buffer.data) < cap(buffer.data) {
 		count, err := c.stream.Read(buffer.data[len(buffer.data):cap(buffer.data)])
 		buffer.data = buffer.data[:len(buffer.data)+count]
@@ -124,7 +131,7 @@ func (c *connection) fillBuffer(buffer *readBuffer) error {
 		if err != nil {
 			return err
 		}
-		c.socket.remainingReadCount = 0
+		c.socket.readMode = max(c.socket.readMode, readMore)
 	}
 	return nil
 }
@@ -136,9 +143,7 @@ func (c *connection) extendIdleRead(buffer *readBuffer) error {
 		return nil
 	}
 	buffer.usePooledBuffer(buffer.data)
-	c.socket.skipsWait = true
-	defer func() { c.socket.skipsWait = false }()
-	return c.fillBuffer(buffer)
+	return c.fillBuffer(buffer, readMore)
 }
 
 func (b *readBuffer) useIdleBuffer() {

@@ -29,9 +29,6 @@ type Config struct {
 	Links *linkserver.Server
 	// HasLittleMemory selects the smaller buffers and the stricter accounting of lowmemory.go.
 	HasLittleMemory bool
-	// SharesCores limits the reads of sockets during an overload, which would take the cores of the process's other
-	// work; see readbudget.go.
-	SharesCores bool
 	// IsOnlyAddress says that clients have no other address to repeat a command on. ADMIN and LOSSES then continue
 	// during Shutdown.
 	IsOnlyAddress bool

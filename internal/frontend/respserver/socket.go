@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net"
 	"os"
 	"sync"
@@ -27,6 +26,20 @@ type blockingFile interface {
 	SetWriteDeadline(deadline time.Time) error
 }
 
+// readMode says what the next Read does. fillBuffer sets readFirst, and Read advances it from there.
+type readMode uint8
+
+const (
+	// readBlocking always waits for input, as a TLS handshake requires.
+	readBlocking readMode = iota
+	// readFirst waits for input unless the socket is polled. Every complete command that was read has started.
+	readFirst
+	// readMore does not wait.
+	readMore
+	// readDrained fails with EAGAIN, because the last Read has emptied the socket.
+	readDrained
+)
+
 // socket is a TCP connection whose Write never blocks, and whose Read does not while the poller reads it.
 // TLS runs on top of it, and inherits both properties.
 //
@@ -40,14 +53,12 @@ type socket struct {
 	// backlogBytes includes the chunk being written. It is positive exactly while drainBacklog runs.
 	backlogBytes atomic.Int64
 
-	// These fields belong to the reader. Read fails with EAGAIN after remainingReadCount calls.
-	polled             bool
-	remainingReadCount int
-	readBytes          int64
+	// These fields belong to the reader.
+	polled    bool
+	readMode  readMode
+	readBytes int64
 	// hasInputEnded says that the reader has seen io.EOF. TLS reports that for a close_notify, which needs no FIN.
 	hasInputEnded bool
-	// skipsWait makes Read behave as if the socket were polled.
-	skipsWait bool
 	// prefix is input that has been read from descriptor but not parsed, of a connection that changes its process.
 	prefix []byte
 
@@ -66,7 +77,6 @@ func (s *socket) initialize(tcp clientlistener.Socket, c *connection) error {
 	s.file = tcp
 	s.connection = c
 	s.backlogShrunk.L = &s.mutex
-	s.remainingReadCount = math.MaxInt
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return err
@@ -76,11 +86,18 @@ func (s *socket) initialize(tcp clientlistener.Socket, c *connection) error {
 
 // Read implements io.Reader.
 func (s *socket) Read(buffer []byte) (count int, err error) {
-	defer func() { s.readBytes += int64(count) }()
-	if s.remainingReadCount == 0 {
+	mode := s.readMode
+	if mode == readDrained {
 		return 0, syscall.EAGAIN
 	}
-	s.remainingReadCount--
+	defer func() {
+		s.readBytes += int64(count)
+		if mode != readBlocking && count < len(buffer) {
+			s.readMode = readDrained
+		} else if mode != readBlocking {
+			s.readMode = readMore
+		}
+	}()
 	if s.readingStopped.Load() {
 		return 0, errQuit
 	}
@@ -92,10 +109,10 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 		s.prefix = s.prefix[count:]
 		return count, nil
 	}
-	if !s.skipsWait {
+	if mode != readMore {
 		s.connection.inputAge.advanceMark(s)
 	}
-	if !s.polled && !s.skipsWait {
+	if !s.polled && mode != readMore {
 		count, err = s.file.Read(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) && s.isInterrupted.Load() {
 			err = interruptedError{}

@@ -3,7 +3,6 @@ package respserver
 import (
 	"errors"
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -13,11 +12,19 @@ import (
 	"github.com/tervola/quorate/internal/base/nonblocking"
 )
 
-// maxRoundDescriptors bounds the connections of one round, and so the delay of the first one's calls. A round
-// is full only under overload, where a smaller one leaves the backlog in the sockets, unseen and not refused.
-const maxRoundDescriptors = 4096
+// pollEvent says that a descriptor has new input.
+type pollEvent unix.EpollEvent
 
-// pollSet is a level-triggered epoll instance.
+func (e pollEvent) getDescriptor() int { return int(e.Fd) }
+
+func (e pollEvent) isHangUp() bool {
+	return e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+}
+
+const memberEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+
+// pollSet is an edge-triggered epoll instance. It reports each input once, so the poller learns the time of its arrival
+// without reading it, and a long backlog does not slow the search for new input.
 //
 // Its goroutine waits in the Go runtime's poller, because a thread that blocks in epoll_wait may be the one that was
 // watching the peers' sockets and the timers. The runtime would then notice those only after 10 ms. But a set that is
@@ -30,10 +37,10 @@ type pollSet struct {
 	isGateArmed bool
 	alarm       *alarm.Alarm
 	// attempt is pollOnce, bound once.
-	attempt                   func(gate uintptr) bool
-	events                    [maxRoundDescriptors]unix.EpollEvent
-	eventCount, maxEventCount int
-	ready                     [maxRoundDescriptors]int
+	attempt    func(gate uintptr) bool
+	events     [maxEventCount]pollEvent
+	eventCount int
+	mustWait   bool
 }
 
 func newPollSet() (*pollSet, error) {
@@ -60,13 +67,13 @@ func newPollSet() (*pollSet, error) {
 
 func (s *pollSet) addDescriptor(descriptor int) error {
 	return unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{
-		Events: unix.EPOLLIN, Fd: int32(descriptor),
+		Events: memberEvents, Fd: int32(descriptor),
 	})
 }
 
 // wakeDescriptor makes a member ready whenever it is writable too.
 func (s *pollSet) wakeDescriptor(descriptor int) {
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT, Fd: int32(descriptor)}
+	event := unix.EpollEvent{Events: memberEvents | unix.EPOLLOUT, Fd: int32(descriptor)}
 	_ = unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_MOD, descriptor, &event) // It cannot fail for a member.
 }
 
@@ -74,17 +81,14 @@ func (s *pollSet) removeDescriptor(descriptor int) {
 	_ = unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil) // It cannot fail for a member.
 }
 
-// waitForInput returns up to maxCount readable descriptors, valid until the next call, or nil after interruptWait.
-// The next call starts with those that it has left out.
-func (s *pollSet) waitForInput(maxCount int) []int {
-	s.maxEventCount = min(maxCount, maxRoundDescriptors)
+// collectEvents returns up to maxEventCount events, which are valid until the next call. If mustWait is set, it waits
+// for one. isOpen is false after interruptWait.
+func (s *pollSet) collectEvents(mustWait bool) (events []pollEvent, isOpen bool) {
+	s.mustWait = mustWait
 	if s.rawGate.Read(s.attempt) != nil {
-		return nil
+		return nil, false
 	}
-	for i, event := range s.events[:s.eventCount] {
-		s.ready[i] = int(event.Fd)
-	}
-	return s.ready[:s.eventCount]
+	return s.events[:max(s.eventCount, 0)], true
 }
 
 // pollOnce reports whether any descriptor is readable. If none is, it leaves the gate armed.
@@ -97,8 +101,8 @@ func (s *pollSet) pollOnce(gate uintptr) bool {
 		}
 		s.isGateArmed = false
 	}
-	s.eventCount, _ = nonblocking.CallKernel(unix.SYS_EPOLL_PWAIT, s.descriptor, s.events[:s.maxEventCount])
-	if s.eventCount > 0 {
+	s.eventCount, _ = nonblocking.CallKernel(unix.SYS_EPOLL_PWAIT, s.descriptor, s.events[:])
+	if s.eventCount > 0 || !s.mustWait {
 		return true
 	}
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
@@ -109,13 +113,13 @@ func (s *pollSet) pollOnce(gate uintptr) bool {
 	return false
 }
 
-// sleep returns early after interruptWait.
+// sleep also lasts until the scheduler has polled the network, which it does when a core has no other goroutine to run,
+// or else after 10 ms. It returns early after interruptWait.
 func (s *pollSet) sleep(delay time.Duration) {
-	s.alarm.Set(delay)
-	s.alarm.Wait()
+	s.alarm.Sleep(delay)
 }
 
-// interruptWait ends the current waitForInput or sleep, and all later ones.
+// interruptWait ends the current collectEvents or sleep, and all later ones.
 func (s *pollSet) interruptWait() {
 	s.alarm.Close()
 	_ = s.gate.Close()
@@ -124,16 +128,6 @@ func (s *pollSet) interruptWait() {
 func (s *pollSet) close() {
 	s.interruptWait()
 	_ = unix.Close(s.descriptor)
-}
-
-// countAllowedCores follows the CPU affinity, which can change while the process runs.
-func countAllowedCores() int {
-	var cores unix.CPUSet
-	err := unix.SchedGetaffinity(0, &cores)
-	if err != nil {
-		return runtime.NumCPU() // The machine has more cores than a CPUSet holds.
-	}
-	return cores.Count()
 }
 
 // countUnreadBytes returns the size of the input that the kernel holds.

@@ -4,7 +4,6 @@ package respserver
 
 import (
 	"errors"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,16 +12,19 @@ import (
 // pollSet does not exist without epoll: every connection keeps its own goroutine.
 type pollSet struct{}
 
-func newPollSet() (*pollSet, error)      { return nil, errors.ErrUnsupported }
-func (*pollSet) addDescriptor(int) error { return errors.ErrUnsupported }
-func (*pollSet) wakeDescriptor(int)      {}
-func (*pollSet) removeDescriptor(int)    {}
-func (*pollSet) waitForInput(int) []int  { return nil }
-func (*pollSet) sleep(time.Duration)     {}
-func (*pollSet) interruptWait()          {}
-func (*pollSet) close()                  {}
+func newPollSet() (*pollSet, error)                     { return nil, errors.ErrUnsupported }
+func (*pollSet) addDescriptor(int) error                { return errors.ErrUnsupported }
+func (*pollSet) wakeDescriptor(int)                     {}
+func (*pollSet) removeDescriptor(int)                   {}
+func (*pollSet) collectEvents(bool) ([]pollEvent, bool) { return nil, false }
+func (*pollSet) sleep(time.Duration)                    {}
+func (*pollSet) interruptWait()                         {}
+func (*pollSet) close()                                 {}
 
-func countAllowedCores() int { return runtime.NumCPU() }
+type pollEvent struct{}
+
+func (pollEvent) getDescriptor() int { return -1 }
+func (pollEvent) isHangUp() bool     { return false }
 
 // countUnreadBytes returns the size of the input that the kernel holds.
 func countUnreadBytes(descriptor int) int {

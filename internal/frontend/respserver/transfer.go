@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"math"
 	"net/netip"
 	"slices"
 	"syscall"
@@ -157,7 +156,7 @@ func (s *socket) resumeReading() {
 	s.isInterrupted.Store(false)
 	s.wasResumed = true
 	s.prefix = nil
-	s.remainingReadCount = math.MaxInt
+	s.readMode = readBlocking
 	_ = s.file.SetReadDeadline(time.Time{})
 }
 

@@ -2,7 +2,9 @@ package service
 
 import (
 	"sync/atomic"
+	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
@@ -15,7 +17,7 @@ type Admission struct {
 	// accepted is nil for a caller without a connection.
 	accepted   *clientlistener.Conn
 	classifier overload.Classifier
-	// share belongs to user, whose last call was admitted at admittedAt. It is nil before the first.
+	// share belongs to user, whose last admitted call arrived at admittedAt. It is nil before the first.
 	share      *overload.Share
 	user       string
 	admittedAt host.Time
@@ -28,23 +30,51 @@ func (s *Service) NewAdmission(accepted *clientlistener.Conn) Admission {
 	return Admission{accepted: accepted, classifier: s.overload.NewClassifier()}
 }
 
-// admitCall gives call its ticket, or marks it for refusal.
-func (a *Admission) admitCall(controller *overload.Controller, call *gateway.Call, now host.Time) {
-	isFirstRequest := a.share == nil && a.accepted != nil && !a.accepted.HasSentRequest.Swap(true)
-	if a.share == nil || a.user != call.Request.User {
-		a.share = controller.GetShare(call.Request.User)
-		a.user = call.Request.User
+func (a *Admission) getShare(controller *overload.Controller, user string) *overload.Share {
+	if a.share == nil || a.user != user {
+		a.share, a.user = controller.GetShare(user), user
 	}
-	a.admittedAt = now
-	ticket, isAdmitted := a.share.Admit(now, &call.Request, call.BufferBytes, a.classifier.IsOpenLoop)
-	call.Ticket = ticket
-	call.IsShed = !isAdmitted
+	return a.share
+}
+
+// MustRefuse reports whether the connection's next request must get overload.ErrOverloaded instead of PrepareCall. The
+// request has waited in its socket for inputDelay. If so, the caller calls CountRefusal.
+func (a *Access) MustRefuse(admission *Admission, inputDelay time.Duration) bool {
+	return admission.getShare(&a.service.overload, a.identity.Name).MustRefuse(inputDelay, admission.classifier.IsOpenLoop)
+}
+
+// CountRefusal follows MustRefuse, once call has been parsed.
+func (a *Access) CountRefusal(admission *Admission, call *gateway.Call) {
+	admission.share.CountRefusal(&call.Request, call.BufferBytes)
+	code := api.CodeRefused
+	if HasClientID(call) {
+		code = api.CodeUnknown
+	}
+	a.service.refusalCounts[code].Add(1)
+	a.service.config.Host.CountEvent("gateway_overload_refusal")
+}
+
+// admitCall gives call its ticket.
+func (a *Admission) admitCall(controller *overload.Controller, call *gateway.Call, arrivedAt host.Time) {
+	isFirstRequest := a.admittedAt == 0 && a.accepted != nil && !a.accepted.HasSentRequest.Swap(true)
+	share := a.getShare(controller, call.Request.User)
+	a.admittedAt = arrivedAt
+	call.Ticket = share.Admit(arrivedAt, &call.Request, call.BufferBytes, a.classifier.IsOpenLoop)
 	if isFirstRequest {
 		call.Ticket.MarkFirstRequest()
 	}
-	if isAdmitted {
-		a.classifier.ObserveRequest(a.pendingCount.Add(1))
-	}
+	a.classifier.ObserveRequest(a.pendingCount.Add(1))
+}
+
+// TrafficClass identifies the connections that wait for each other when the server has no time to read them all.
+type TrafficClass struct {
+	share      *overload.Share
+	isOpenLoop bool
+}
+
+// GetTrafficClass separates the users, and each user's open loops from its other connections.
+func (a *Admission) GetTrafficClass() TrafficClass {
+	return TrafficClass{a.share, a.classifier.IsOpenLoop}
 }
 
 // ReleaseCall runs on the loop when call completes.
@@ -69,7 +99,7 @@ func (a *Admission) MustPause() bool {
 // CountPending returns the number of admitted calls that have not been released.
 func (a *Admission) CountPending() int32 { return a.pendingCount.Load() }
 
-// GetLastCallTime returns the time at which the last call was admitted.
+// GetLastCallTime returns the time at which the last admitted call arrived.
 func (a *Admission) GetLastCallTime() host.Time { return a.admittedAt }
 
 // IsShedding reports whether the calls of open loops are being refused.

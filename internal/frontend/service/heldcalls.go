@@ -18,10 +18,10 @@ func (s *Service) startCalls(calls []Submission) {
 	s.heldCalls.ReleaseRequests(now, s.releaseHeldCall)
 	for _, next := range calls {
 		next.Call.SetArrivalContact(contact)
-		// A refusal needs no credit. A STALE or AFTER read is ordered with no other call, and need not wait for a leader.
-		// Neither passes a call of its own connection, which a forwarder would still hold after a flush has recycled it.
+		// A STALE or AFTER read is ordered with no other call, and need not wait for a leader.
+		// It passes no call of its own connection, which a forwarder would still hold after a flush has recycled it.
 		call := next.Call
-		isIndependent := call.IsShed || (s.stats.IsStalled && call.Request.Consistency != api.Linearizable)
+		isIndependent := s.stats.IsStalled && call.Request.Consistency != api.Linearizable
 		isIndependent = isIndependent && (call.Session == nil || call.Session.HeldCount == 0)
 		if isIndependent || !s.heldCalls.HoldRequest(now, next) {
 			s.startCall(next)
@@ -42,16 +42,12 @@ func (s *Service) releaseHeldCall(next Submission, refusal *api.Error) {
 	countHeldCall(next.Call.Session, -1)
 	if refusal == nil {
 		s.startCall(next)
-	} else {
-		s.refuseUnadmittedCall(next.Call, refusal)
+		return
 	}
-}
-
-func (s *Service) refuseUnadmittedCall(call *gateway.Call, refusal *api.Error) {
 	if refusal.IsOverload() {
 		s.config.Host.CountEvent("gateway_overload_refusal")
 	}
-	refuseCall(call, refusal)
+	refuseCall(next.Call, refusal)
 }
 
 // startCall runs on the loop, as OnContactGap does. So no call passes it after that has ended the call's context.
@@ -61,8 +57,6 @@ func (s *Service) startCall(next Submission) {
 		refuseCall(call, explainCancellation(next.Context))
 	case call.IsAbandoned():
 		refuseCall(call, gateway.ErrAbandoned)
-	case call.IsShed:
-		s.refuseUnadmittedCall(call, overload.ErrOverloaded)
 	default:
 		s.backend.Submit(call)
 	}

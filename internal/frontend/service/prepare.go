@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/gateway"
@@ -19,6 +20,8 @@ var errMissingID = errors.New("a write with a condition or ADD needs an ID, beca
 type Input struct {
 	// ReadAt is the time at which the protocol read the request.
 	ReadAt host.Time
+	// Delay is how long the request had waited in its socket by then, if the protocol knows.
+	Delay time.Duration
 	// HasWaited says that the connection's reader has blocked since its socket was last empty.
 	HasWaited bool
 	// BeforeWait, unless it is nil, runs before PrepareCall blocks.
@@ -45,7 +48,7 @@ func (a *Access) PrepareCall(ctx context.Context, call *gateway.Call, admission 
 	if err != nil {
 		return explainToResender(&call.Request, call.IDText, err)
 	}
-	admittedAt := input.ReadAt
+	admittedAt := input.ReadAt - input.Delay
 	if input.HasWaited {
 		admittedAt = a.service.ReadClock() // A pause is no part of the call's age.
 	}

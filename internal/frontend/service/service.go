@@ -86,6 +86,8 @@ type Service struct {
 	overload      overload.Controller
 
 	failedLoginCount, rejectedConnectionCount atomic.Uint64
+	// refusalCounts is the part of Stats.ErrorCounts that has not reached the loop.
+	refusalCounts [api.CodeLost + 1]atomic.Uint64
 
 	// mutex guards inbox and publishedStats. While inbox is not empty, a wakeup of the loop is pending.
 	mutex          sync.Mutex
@@ -161,6 +163,9 @@ func (s *Service) GetStats() Stats {
 	s.mutex.Unlock()
 	stats.RejectedConnectionCount = s.rejectedConnectionCount.Load()
 	stats.FailedLoginCount = s.failedLoginCount.Load()
+	for code := range stats.ErrorCounts {
+		stats.ErrorCounts[code] += s.refusalCounts[code].Load()
+	}
 	stats.OutputBytes = s.Output.usedBytes.Load()
 	stats.Backlog = s.overload.GetBacklog()
 	stats.IsShedding = s.IsShedding()

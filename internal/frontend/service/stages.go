@@ -15,12 +15,9 @@ func (s *Service) compressCall(call *gateway.Call, input Input) {
 		return
 	}
 	call.Trace.ParsedAt = s.ReadClock()
-	switch {
-	case call.IsShed:
-		return
-	case input.MayOverwriteValues:
+	if input.MayOverwriteValues {
 		s.codec.EncodeRequestInPlace(&call.Request)
-	default:
+	} else {
 		s.codec.EncodeRequest(&call.Request)
 	}
 	call.Trace.CompressedAt = s.ReadClock()

@@ -33,9 +33,12 @@ func (a *admission) getShare(c *call) *overload.Share {
 
 func (a *admission) admitCall(c *call) {
 	now, share := a.host.Now(), a.getShare(c)
-	ticket, isAdmitted := share.Admit(now, &c.Request, forward.EstimateRequestSize(&c.Request), true)
-	c.Ticket = ticket
-	c.IsShed = !isAdmitted
+	if size := forward.EstimateRequestSize(&c.Request); share.MustRefuse(0, true) {
+		share.CountRefusal(&c.Request, size)
+		c.Ticket = overload.Ticket{Share: share, StartedAt: now}
+	} else {
+		c.Ticket = share.Admit(now, &c.Request, size, true)
+	}
 	c.SetArrivalContact(a.GetContact())
 	if a.held.HoldRequest(now, c) {
 		a.host.CountEvent("call_waits_for_credit")
@@ -45,7 +48,7 @@ func (a *admission) admitCall(c *call) {
 }
 
 func (a *admission) startCall(c *call, refusal *api.Error) {
-	if c.IsShed {
+	if !c.Ticket.IsCounted() {
 		refusal = overload.ErrOverloaded
 	}
 	if c.isDiscarded {

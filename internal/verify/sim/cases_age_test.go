@@ -112,7 +112,7 @@ func TestAttemptThatWaitsForCreditCannotOutlastItsID(t *testing.T) {
 	booking := newIDWrite("", "x", "majority", newIncrement("sailings", "s"))
 	const windowFillBytes = 32 << 20
 	now := p.gatewayHost.Now()
-	ticket, _ := p.admission.controller.GetShare("").Admit(now, &api.Request{Kind: api.KindGet}, windowFillBytes, false)
+	ticket := p.admission.controller.GetShare("").Admit(now, &api.Request{Kind: api.KindGet}, windowFillBytes, false)
 	require.True(t, ticket.TrySubmit(now))
 	delayed := s.startCall(replica, booking)
 	s.requireSuccess(s.startCall(leader, booking))
