@@ -12,7 +12,7 @@ import (
 func TestReadThatWaitsForItsOwnClientIsNoBacklog(t *testing.T) {
 	f, controller := newFixture(t, Config{}), new(overload.Controller)
 	call := f.submitRequest(&Session{Output: &fakeOutput{isCongested: true}}, newGet("large"))
-	call.Ticket, _ = controller.GetShare("").Admit(0, &call.Request, 0, false)
+	call.Ticket = controller.GetShare("").Admit(0, &call.Request, 0, false)
 	require.True(t, call.Ticket.TrySubmit(0))
 	tag := f.receiveRequests()[0].Tag
 	require.EqualValues(t, 1, controller.GetBacklog())
