@@ -287,7 +287,7 @@ func (l *leader) sendReplies(now host.Time, hasLease, isSequencing bool) (deadli
 		if l.isServing || now-l.electedAt > firstReplyTimeout {
 			l.holdUnrecorded(now, s, hasLease)
 			s.applyGate(l.proof, &l.rounds)
-			s.flush(now, e.host, unixMillis)
+			e.flushStream(now, s, unixMillis)
 		}
 	}
 	return deadline

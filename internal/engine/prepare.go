@@ -62,8 +62,7 @@ func (e *Engine) acceptBatch(from api.NodeID, batch *queuedBatch) {
 		if isCurrent {
 			l.paths.recordLoss(now)
 		}
-		reset := forward.ReplyBatch{Stream: batch.Stream, Reset: true}
-		e.host.Send(from, host.ChannelReply, forward.EncodeReplies(&reset))
+		e.sendReplyBatch(from, &forward.ReplyBatch{Stream: batch.Stream, Reset: true})
 		return
 	}
 	l.paths.recordBatch(now, from, batch)

@@ -163,7 +163,7 @@ func (s *stream) refuseExpired(now host.Time) {
 	}
 }
 
-// applyGate precedes flush. A confirmation of rows that the gateway holds makes a reply due.
+// applyGate precedes flushStream. A confirmation of rows that the gateway holds makes a reply due.
 func (s *stream) applyGate(proof epochProof, rounds *roundPacer) {
 	s.gate.passesReads = s.reply.Contact.HasParallelReads
 	s.reply.Responses = s.gate.filterResponses(s.reply.Responses, proof, rounds)
@@ -172,26 +172,32 @@ func (s *stream) applyGate(proof epochProof, rounds *roundPacer) {
 	s.reply.UnconfirmedTag = unconfirmedTag
 }
 
-// flush sends the pending responses, which have passed the gate.
-func (s *stream) flush(now host.Time, h host.Host, unixMillis int64) {
+// flushStream sends the pending responses of s, which have passed the gate.
+func (e *Engine) flushStream(now host.Time, s *stream, unixMillis int64) {
 	s.reportWaiting(now)
-	responses := s.reply.Responses
-	for rest := responses; len(rest) > 0 || s.isReplyDue; s.isReplyDue = false {
+	for reply := &s.reply; len(reply.Responses) > 0 || s.isReplyDue; s.isReplyDue = false {
 		count := 0
-		for size := 0; count < len(rest) && size < maxReplyBytes; count++ {
-			rest[count].UnixMillis = cmp.Or(rest[count].UnixMillis, unixMillis)
-			size += forward.EstimateResponseSize(&rest[count])
+		for size := 0; count < len(reply.Responses) && size < maxReplyBytes; count++ {
+			response := &reply.Responses[count]
+			response.UnixMillis = cmp.Or(response.UnixMillis, unixMillis)
+			size += forward.EstimateResponseSize(response)
 		}
-		s.reply.Sequence++
+		reply.Sequence++
 		s.flushedAt = now
-		s.reply.Credits = s.credits.TakeCredits()
-		s.reply.Responses = rest[:count]
-		rest = rest[count:]
-		s.reply.Runs = s.timeline.AppendRuns(s.reply.Runs[:0], s.reply.Responses, h.Now())
-		h.Send(s.node, host.ChannelReply, forward.EncodeReplies(&s.reply))
-		s.reply.Waiting = forward.Waiting{}
+		reply.Credits = s.credits.TakeCredits()
+		batch := reply.TakeResponses(count)
+		batch.Runs = s.timeline.AppendRuns(nil, batch.Responses, e.host.Now())
+		e.sendReplyBatch(s.node, batch)
 	}
-	clear(responses)
-	s.reply.Responses = responses[:0]
 	s.hasDelayedResponses = false
+}
+
+// sendReplyBatch takes ownership of batch. node is the one that has sent the stream's requests.
+func (e *Engine) sendReplyBatch(node api.NodeID, batch *forward.ReplyBatch) {
+	if send := e.config.SendRouterReplies; send != nil && node == e.view.Self && batch.Stream.Router != 0 {
+		send(batch, e.view.State.Version)
+		return
+	}
+	e.host.Send(node, host.ChannelReply, forward.EncodeReplies(batch))
+	batch.Recycle()
 }

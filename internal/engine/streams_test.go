@@ -188,6 +188,6 @@ func TestHandoverWaitsForUnsentResponses(t *testing.T) {
 	s := f.leader.streams.findStream(1, forward.StreamID{})
 	s.AddResponse()
 	require.False(t, f.leader.isDrained())
-	s.flush(f.Time, f, 0)
+	f.leader.engine.flushStream(f.Time, s, 0)
 	require.True(t, f.leader.isDrained())
 }

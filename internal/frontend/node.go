@@ -60,7 +60,7 @@ func (n *Node) Receive(from api.NodeID, channel host.Channel, payload []byte) {
 // Advance implements host.Machine.
 func (n *Node) Advance() host.Time {
 	deadline := n.Service.Advance()
-	n.Links.FlushMessages()
+	n.Links.ExpireStreams(n.Service.ReadClock())
 	n.RESP.FlushReplies()
 	return deadline
 }

@@ -95,7 +95,8 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	d.engine, err = i.machines.OpenEngine(d.engineLoop, engine.Config{
 		Link: i.machines.Control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine,
 		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder,
-		GetNonLogBytes: d.engineLoop.GetNonLogBytes,
+		GetNonLogBytes:    func() int64 { return d.engineLoop.GetNonLogBytes() + d.frontend.Links.GetReplyBytes() },
+		SendRouterReplies: func(batch *forward.ReplyBatch, version uint64) { d.frontend.Links.SendReplies(batch, version) },
 	})
 	if err != nil {
 		return nil, err

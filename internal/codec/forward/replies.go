@@ -68,12 +68,38 @@ func EncodeReplies(batch *ReplyBatch) []byte {
 		size += EstimateResponseSize(&batch.Responses[i])
 	}
 	// A typical receipt takes a tenth of its estimate.
-	scratch := appendReplies(scratchPool.Get(size)[:0], batch)
+	scratch := AppendReplies(scratchPool.Get(size)[:0], batch)
 	defer scratchPool.Put(scratch)
 	return bytes.Clone(scratch)
 }
 
-func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
+var responsePool slicepool.Pool[api.Response]
+
+// TakeResponses returns a copy of batch that owns its first count responses and its Waiting. batch keeps the others.
+func (batch *ReplyBatch) TakeResponses(count int) *ReplyBatch {
+	taken, rest := new(*batch), batch.Responses[count:]
+	batch.Waiting = Waiting{}
+	if count <= len(rest) {
+		// Copying the smaller part keeps the division of a long list linear.
+		taken.Responses = append(responsePool.Get(count)[:0], batch.Responses[:count]...)
+		clear(batch.Responses[:count])
+		batch.Responses = rest
+		return taken
+	}
+	taken.Responses = batch.Responses[:count]
+	batch.Responses = append(responsePool.Get(2 * count)[:0], rest...)
+	clear(rest)
+	return taken
+}
+
+// Recycle releases the memory of Responses, to which nothing else may refer.
+func (batch *ReplyBatch) Recycle() {
+	responsePool.Put(batch.Responses)
+	batch.Responses = nil
+}
+
+// AppendReplies is EncodeReplies into buffer.
+func AppendReplies(buffer []byte, batch *ReplyBatch) []byte {
 	buffer = wire.AppendUint(appendHeader(buffer, batch.Stream), batch.Sequence)
 	buffer = wire.AppendUint(buffer, batch.Sequenced)
 	buffer = appendCredits(wire.AppendUint(buffer, batch.Settled), batch.Credits)

@@ -13,5 +13,5 @@ func (s *Server) SetLinkClock(getTime func() time.Time) { s.getTime = getTime }
 
 // ExpireRouterStreams runs on the loop, and acts as if duration had passed.
 func (s *Server) ExpireRouterStreams(duration time.Duration) {
-	s.expireStreams(s.service.ReadClock() + duration)
+	s.ExpireStreams(s.service.ReadClock() + duration)
 }

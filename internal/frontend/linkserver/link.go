@@ -29,8 +29,6 @@ const (
 	// readTimeout bounds the wait for one message. A router sends status queries more often.
 	readTimeout  = 30 * time.Second
 	pollInterval = 2 * time.Millisecond
-	// maxRetainedOutputBytes bounds the output buffer that a link keeps between two flushes.
-	maxRetainedOutputBytes = 64 << 10
 )
 
 var errLinkOverload = api.NewOverloadError("this user's routers have used their share of the node")
@@ -46,10 +44,9 @@ type link struct {
 	router     uint64
 	probeCount atomic.Int32
 	access     linkAccess
-	// stream is nil until the first batch. The link's goroutine waits while the loop sets it.
+	// stream is nil until the first batch.
 	stream *routerStream
-	// output belongs to the loop.
-	output []byte
+	output linkOutput
 }
 
 func (l *link) register() {
@@ -57,14 +54,11 @@ func (l *link) register() {
 	l.sendState(l.server.service.GetState(), map[string][]byte{})
 }
 
-func (l *link) unregister() {
-	delete(l.server.open, l)
-	l.leaveStream()
-}
+func (l *link) unregister() { delete(l.server.open, l) }
 
 func (l *link) readMessages() error {
 	c := l.connection
-	source := &progress.Reader{Source: c, Report: func() { l.runOnLoop(l.reportProgress) }}
+	source := &progress.Reader{Source: c, Report: l.reportProgress}
 	reader := bufio.NewReaderSize(source, linkBufferBytes)
 	for {
 		source.EndMessage()
@@ -83,7 +77,6 @@ func (l *link) readMessages() error {
 	}
 }
 
-// reportProgress runs on the loop.
 func (l *link) reportProgress() { l.enqueue(routerlink.KindProbe, routerlink.ProgressTag, nil) }
 
 func (l *link) readMessage(reader *bufio.Reader, header routerlink.Header) error {
@@ -154,7 +147,7 @@ func (l *link) runOnLoop(call func()) {
 
 func (l *link) startProbe(tag uint64) {
 	if l.probeCount.Load() >= maxLinkProbeCount {
-		l.runOnLoop(func() { l.enqueue(routerlink.KindProbe, tag, []byte(errLinkOverload.FormatReply())) })
+		l.enqueue(routerlink.KindProbe, tag, []byte(errLinkOverload.FormatReply()))
 		return
 	}
 	l.probeCount.Add(1)
@@ -165,14 +158,6 @@ func (l *link) startProbe(tag uint64) {
 		if _, err := l.server.backend.Execute(l.accepted.Context, &request); err != nil {
 			answer = []byte(service.ConvertError(err).FormatReply())
 		}
-		l.runOnLoop(func() { l.enqueue(routerlink.KindProbe, tag, answer) })
+		l.enqueue(routerlink.KindProbe, tag, answer)
 	}()
-}
-
-// enqueue runs on the loop, whose next Advance sends the message.
-func (l *link) enqueue(kind routerlink.Kind, tag uint64, body []byte) {
-	if len(l.output) == 0 {
-		l.server.unflushed = append(l.server.unflushed, l)
-	}
-	l.output = routerlink.AppendMessage(l.output, kind, tag, body)
 }

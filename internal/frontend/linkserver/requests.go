@@ -144,13 +144,7 @@ func (l *link) forwardBatch(body []byte) error {
 		l.releaseBytes(weight)
 		return err
 	}
-	reserved := reservedBatch{batch.Stream.Number, batch.Sequence, l.owner, weight + byteLimit, s.service.ReadClock()}
-	requestCount := len(batch.Requests)
-	s.service.PostAndRun(func() {
-		l.access.countRequests(reserved.streamNumber, requestCount)
-		l.stream.link = l
-		l.stream.unsequenced.PushBack(reserved)
-	})
+	l.recordBatch(&batch, weight+byteLimit)
 	if leader := s.service.GetState().Leader; leader != api.NoNode {
 		s.config.SendRequests(leader, &batch, byteCount)
 	}
@@ -170,7 +164,7 @@ func (l *link) startLocalRead(tag uint64, body []byte) error {
 	}
 	request := &batch.Requests[0]
 	if auth.CheckRequest(s.service.GetState(), request) != nil || !s.budget.TryAcquire(l.owner, weight, 0) {
-		l.runOnLoop(func() { l.enqueue(routerlink.KindLocalRead, tag, nil) })
+		l.enqueue(routerlink.KindLocalRead, tag, nil)
 		return nil
 	}
 	s.backend.ReadLocal(request, func(response api.Response, isServed bool) {

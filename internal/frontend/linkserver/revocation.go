@@ -35,7 +35,7 @@ type linkAccess struct {
 	authorizedAt, awaitedAt time.Time
 	// isRestricted says that the last message was past the first phase.
 	isRestricted atomic.Bool
-	// unansweredCount requests of stream streamNumber have no response. Only the loop changes them.
+	// unansweredCount requests of stream streamNumber have no response. Their changes need Server.streamMutex.
 	unansweredCount atomic.Int64
 	streamNumber    uint64
 }
@@ -76,7 +76,7 @@ func (a *linkAccess) restrictBatch(batch *forward.RequestBatch) error {
 	return nil
 }
 
-// countRequests runs on the loop for each batch. The leader answers nothing on a stream that has been replaced.
+// countRequests follows each batch. The leader answers nothing on a stream that has been replaced.
 func (a *linkAccess) countRequests(streamNumber uint64, requestCount int) {
 	if streamNumber != a.streamNumber {
 		a.streamNumber = streamNumber
@@ -85,26 +85,20 @@ func (a *linkAccess) countRequests(streamNumber uint64, requestCount int) {
 	a.unansweredCount.Add(int64(requestCount))
 }
 
-// sendReplies runs on the loop. payload is the leader's forward.ReplyBatch, which has header and responseCount.
-func (l *link) sendReplies(payload []byte, header *forward.ReplyBatch, responseCount int) {
-	switch a := &l.access; {
-	case header.Stream.Number != a.streamNumber:
-	case header.Reset:
+// countResponses follows each reply batch of the leader, which has responseCount.
+func (a *linkAccess) countResponses(reply *forward.ReplyBatch, responseCount int) {
+	switch {
+	case reply.Stream.Number != a.streamNumber:
+	case reply.Reset:
 		a.unansweredCount.Store(0)
 	default:
 		a.unansweredCount.Add(-int64(responseCount))
 	}
-	if responseCount == 0 && l.access.isRestricted.Load() {
-		payload = encodeRedactedReply(*header)
-	}
-	l.enqueue(routerlink.KindBatch, 0, payload)
 }
 
-// encodeRedactedReply omits what a reply to an empty batch says about the log and the load, as a leader that is not
-// serving does.
-func encodeRedactedReply(reply forward.ReplyBatch) []byte {
+// redactReply omits what a reply to an empty batch says about the log and the load, as a leader that is not serving does.
+func redactReply(reply *forward.ReplyBatch) {
 	reply.Contact = forward.Contact{HasParallelReads: reply.Contact.HasParallelReads}
 	reply.Credits = nil
 	reply.NodeNames = nil
-	return forward.EncodeReplies(&reply)
 }

@@ -3,8 +3,8 @@
 // and admission, because the router has already applied both.
 //
 // Any client can open a link, so nothing in it is trusted. link.go reads its messages, requests.go checks its
-// requests, streams.go accounts for what the leader holds of them, state.go tells it about the cluster, and
-// revocation.go restricts it once its login has ended.
+// requests, streams.go accounts for what the leader holds of them, state.go tells it about the cluster,
+// output.go writes to it, and revocation.go restricts it once its login has ended.
 package linkserver
 
 import (
@@ -13,6 +13,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -54,8 +56,8 @@ type Conn interface {
 // ErrNoRouter answers a command that is not a router's request for a link to a data node.
 var ErrNoRouter = fmt.Errorf("%s is for routers, which connect to data nodes", routerlink.CommandName)
 
-// Server serves the links. ServeLink and ListRouters are safe on any goroutine; the other methods run on the service's
-// loop.
+// Server serves the links. SetView and ExpireStreams run on the service's loop; the other methods are safe on any
+// goroutine.
 type Server struct {
 	config   Config
 	service  *service.Service
@@ -65,13 +67,18 @@ type Server struct {
 	// getTime is the clock of linkAccess.
 	getTime func() time.Time
 
-	// The remaining fields belong to the loop.
-	open      map[*link]bool
-	unflushed []*link
+	// publishedVersion is the last state that every open link has in its output, or needs no copy of.
+	publishedVersion atomic.Uint64
+	replyBytes       atomic.Int64
+
+	streamMutex sync.Mutex
 	// streams is keyed by forward.StreamID.Router, and streamBudget counts its elements.
 	streams      map[uint64]*routerStream
 	streamBudget fairshare.Budget
-	expireAt     host.Time
+
+	// The remaining fields belong to the loop.
+	open     map[*link]bool
+	expireAt host.Time
 	// view is the last of SetView.
 	view metadata.View
 }
@@ -107,9 +114,15 @@ func (s *Server) ServeLink(
 		server: s, accepted: accepted, identity: identity, owner: accepted.GetOwner(), release: release,
 		router: max(binary.LittleEndian.Uint64(digest[:]), 1), connection: upgrade(),
 	}
-	s.service.Post(l.register)
+	l.output.wakeup = make(chan struct{}, 1)
+	var writer sync.WaitGroup
+	writer.Go(l.writeOutput)
+	l.runOnLoop(l.register) // No reply may precede the first state.
 	err = l.readMessages()
 	s.service.Post(l.unregister)
+	l.leaveStream()
+	l.output.close()
+	writer.Wait()
 	s.service.GetLogger().Debug("a router's link has ended", "user", identity.Name, "error", err)
 	l.connection.Abort()
 	return nil
@@ -121,28 +134,20 @@ func (s *Server) SetView(view metadata.View) {
 	s.view = view
 	if previous != view.State {
 		s.publishState(previous, view.State)
+		s.publishedVersion.Store(view.State.Version)
+		for l := range s.open {
+			l.output.resumeReplies()
+		}
 	}
 }
 
 // ReportReplyProgress tells the routers that a large reply of node from is still arriving, if that is the leader.
 func (s *Server) ReportReplyProgress(from api.NodeID) {
+	s.streamMutex.Lock()
+	defer s.streamMutex.Unlock()
 	for _, stream := range s.streams {
-		if stream.link != nil && from == s.view.State.Leader {
+		if stream.link != nil && from == s.service.GetState().Leader {
 			stream.link.reportProgress()
 		}
 	}
-}
-
-// FlushMessages follows each service.Service.Advance, and sends what the links have queued.
-func (s *Server) FlushMessages() {
-	s.expireStreams(s.service.ReadClock())
-	for _, l := range s.unflushed {
-		l.connection.Send(l.output)
-		l.output = l.output[:0]
-		if cap(l.output) > maxRetainedOutputBytes {
-			l.output = nil
-		}
-	}
-	clear(s.unflushed)
-	s.unflushed = s.unflushed[:0]
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// publishState runs on the loop, so a router has a state before any reply that depends on it.
+// publishState runs on the loop. output.go explains why a router has a state before any reply that depends on it.
 func (s *Server) publishState(previous, state *metadata.State) {
 	hasSameLeader := previous != nil && previous.Epoch == state.Epoch && previous.Leader == state.Leader
 	if hasSameLeader && previous.Version >= state.Version-state.GrantUpdateCount {

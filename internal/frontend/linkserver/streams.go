@@ -1,7 +1,6 @@
 package linkserver
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -16,7 +15,7 @@ import (
 const maxRouterStreamCount = 8192
 
 // routerStream holds the charges for what the leader keeps of one forward.StreamID.Router. The leader does not learn
-// of a link's end, so they outlast it. It belongs to the loop.
+// of a link's end, so they outlast it. Server.streamMutex guards it.
 type routerStream struct {
 	// owner is charged for the stream itself.
 	owner fairshare.Owner
@@ -40,22 +39,21 @@ type reservedBatch struct {
 // joinStream sets l.stream, and reports false if that would exceed the owner's share.
 func (l *link) joinStream() bool {
 	s := l.server
-	var hasJoined atomic.Bool // At an abort, runOnLoop returns early.
-	l.runOnLoop(func() {
-		if s.streams[l.router] == nil && s.streamBudget.TryAcquire(l.owner, 1, 0) {
-			s.streams[l.router] = &routerStream{owner: l.owner}
-		}
-		l.stream = s.streams[l.router]
-		if l.stream != nil {
-			l.stream.linkCount++
-			hasJoined.Store(true)
-		}
-	})
-	return hasJoined.Load()
+	s.streamMutex.Lock()
+	defer s.streamMutex.Unlock()
+	if s.streams[l.router] == nil && s.streamBudget.TryAcquire(l.owner, 1, 0) {
+		s.streams[l.router] = &routerStream{owner: l.owner}
+	}
+	l.stream = s.streams[l.router]
+	if l.stream != nil {
+		l.stream.linkCount++
+	}
+	return l.stream != nil
 }
 
-// leaveStream runs on the loop.
 func (l *link) leaveStream() {
+	l.server.streamMutex.Lock()
+	defer l.server.streamMutex.Unlock()
 	stream := l.stream
 	if stream == nil {
 		return
@@ -67,22 +65,49 @@ func (l *link) leaveStream() {
 	}
 }
 
-// ForwardReplies runs on the loop, and reports whether payload is a router's.
+// recordBatch precedes the sending of batch, for which the link has reserved weight bytes.
+func (l *link) recordBatch(batch *forward.RequestBatch, weight int) {
+	reserved := reservedBatch{batch.Stream.Number, batch.Sequence, l.owner, weight, l.server.service.ReadClock()}
+	l.server.streamMutex.Lock()
+	defer l.server.streamMutex.Unlock()
+	l.access.countRequests(batch.Stream.Number, len(batch.Requests))
+	l.stream.link = l
+	l.stream.unsequenced.PushBack(reserved)
+}
+
+// ForwardReplies takes an encoded reply batch, and reports whether it is a router's.
 func (s *Server) ForwardReplies(payload []byte) bool {
-	id := forward.PeekStream(payload)
-	stream := s.streams[id.Router]
-	if stream == nil {
-		return id.Router != 0
+	if forward.PeekStream(payload).Router == 0 {
+		return false
 	}
 	header, responseCount := forward.PeekReplyHeader(payload)
-	if stream.link != nil {
-		stream.link.sendReplies(payload, &header, responseCount)
+	s.routeReply(queuedReply{batch: &header, payload: payload, responseCount: responseCount})
+	return true
+}
+
+// SendReplies is engine.Config.SendRouterReplies.
+func (s *Server) SendReplies(batch *forward.ReplyBatch, stateVersion uint64) {
+	s.routeReply(queuedReply{batch: batch, responseCount: len(batch.Responses), stateVersion: stateVersion})
+}
+
+// GetReplyBytes returns the encoded size of all batches of SendReplies.
+func (s *Server) GetReplyBytes() int64 { return s.replyBytes.Load() }
+
+func (s *Server) routeReply(reply queuedReply) {
+	s.streamMutex.Lock()
+	defer s.streamMutex.Unlock()
+	stream := s.streams[reply.batch.Stream.Router]
+	if stream == nil {
+		return
 	}
 	// A reset does not say that the leader has discarded the earlier batches.
-	if !header.Reset {
-		s.releaseSequenced(stream, &header)
+	if !reply.batch.Reset {
+		s.releaseSequenced(stream, reply.batch)
 	}
-	return true
+	if stream.link != nil {
+		stream.link.access.countResponses(reply.batch, reply.responseCount)
+		stream.link.output.addReply(reply)
+	}
 }
 
 // releaseSequenced releases the batches that the leader no longer keeps, according to reply.
@@ -120,12 +145,14 @@ func (s *Server) releaseBatches(batches *deque.Deque[reservedBatch], hasEnded fu
 	}
 }
 
-// expireStreams releases what the leader has dropped by now, although no reply has said so.
-func (s *Server) expireStreams(now host.Time) {
+// ExpireStreams runs on the loop. It releases what the leader has dropped by now, although no reply has said so.
+func (s *Server) ExpireStreams(now host.Time) {
 	if now < s.expireAt {
 		return
 	}
 	s.expireAt = now + time.Second
+	s.streamMutex.Lock()
+	defer s.streamMutex.Unlock()
 	for router, stream := range s.streams {
 		isExpired := func(batch reservedBatch) bool { return now-batch.sentAt > forward.HoldTimeout }
 		s.releaseBatches(&stream.unsequenced, isExpired)
