@@ -8,92 +8,114 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
+	"sync"
 
-	"github.com/tervola/quorate/internal/verify/sim"
+	"golang.org/x/sync/errgroup"
 )
 
-const (
-	maxListedTests = 4
-	// memoryLimiter runs a program with at most 4 GiB. Mutated code can allocate without bound inside one call.
-	memoryLimiter = `sh -c 'ulimit -d 4194304 && GOMEMLIMIT=2GiB exec "$0" "$@"'`
-)
+// quickSeedCount seeds run before the directed tests of other packages, and the rest after them.
+const quickSeedCount = 100
 
-// Runner runs the seeds and the directed tests on mutated code.
+// testedPackages have the directed tests of the protocol. They are under internal/, and the slowest is last.
+var testedPackages = []string{
+	"metadata", "gateway", "node/repair", "engine", "engine/commit", "engine/merge", "engine/replication",
+	"engine/txn", "control", "verify/sim",
+}
+
+// Runner searches for a check that fails on each mutation.
 type Runner struct {
-	// SeedCount is the most seeds for one mutation, of which WorkerCount run at a time.
-	SeedCount, WorkerCount int
+	// SeedCount is the most seeds for one mutation.
+	SeedCount int
+	// WorkerCount mutations are checked at a time, each on one core.
+	WorkerCount int
 }
 
-// PrintDetections writes a Markdown table with a row for each mutation whose name matches pattern.
+// PrintDetections writes a Markdown table with a row for each mutation whose name matches pattern, and records
+// the failing checks in detectorsPath. It returns an error for each mutation that does not apply or is not detected.
 func (r Runner) PrintDetections(ctx context.Context, output io.Writer, pattern *regexp.Regexp) error {
-	if err := r.checkUnmodified(ctx); err != nil {
-		return err
-	}
-	fmt.Fprintln(output, "| Safeguard removed | File | First failing seed | Checker | Failing directed tests |")
-	fmt.Fprintln(output, "|---|---|---|---|---|")
-	var problems []error
-	for _, m := range mutations {
-		if pattern.MatchString(m.name) {
-			if err := r.printDetection(ctx, output, m); err != nil {
-				problems = append(problems, fmt.Errorf("%s: %w", m.name, err))
-			}
-		}
-	}
-	return errors.Join(problems...)
-}
-
-// checkUnmodified returns an error if the code fails without any mutation, since every row would then mislead.
-func (r Runner) checkUnmodified(ctx context.Context) error {
-	failedSeeds, failedTests, err := r.runChecks(ctx, "")
-	if len(failedSeeds)+len(failedTests) > 0 {
-		return fmt.Errorf("the unmodified code fails %d seeds and the tests %v", len(failedSeeds), failedTests)
-	}
-	return err
-}
-
-func (r Runner) runChecks(
-	ctx context.Context, overlayPath string,
-) (failedSeeds []sim.Result, failedTests []string, err error) {
-	if failedSeeds, err = r.runSeeds(ctx, overlayPath); err == nil {
-		failedTests, err = runDirectedTests(ctx, overlayPath)
-	}
-	return failedSeeds, failedTests, err
-}
-
-// printDetection prints one row, and returns an error if the mutation does not apply or nothing detects it.
-func (r Runner) printDetection(ctx context.Context, output io.Writer, m mutation) (err error) {
-	directory, err := os.MkdirTemp("", "quorate-mutation-")
+	detectors, err := readDetectors()
 	if err != nil {
 		return err
+	}
+	fmt.Fprintln(output, "| Safeguard removed | File | Failing check |")
+	fmt.Fprintln(output, "|---|---|---|")
+	var (
+		group    errgroup.Group
+		mutex    sync.Mutex // Guards output, detectors and problems.
+		problems []error
+	)
+	group.SetLimit(r.WorkerCount)
+	recorded := maps.Clone(detectors)
+	for _, m := range mutations {
+		if !pattern.MatchString(m.name) {
+			continue
+		}
+		group.Go(func() error {
+			detector, err := r.findDetector(ctx, m, recorded[m.name])
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				problems = append(problems, fmt.Errorf("%s: %w", m.name, err))
+				return nil
+			}
+			fmt.Fprintf(output, "| `%s` | `%s` | %s |\n", m.name, m.file, detector)
+			detectors[m.name] = detector
+			return writeDetectors(detectors) // An interrupted run keeps its results.
+		})
+	}
+	err = group.Wait()
+	return errors.Join(append(problems, err)...)
+}
+
+// findDetector returns the first check that fails on m and passes on the unmodified code.
+func (r Runner) findDetector(ctx context.Context, m mutation, recorded check) (detector check, err error) {
+	directory, err := os.MkdirTemp("", "quorate-mutation-")
+	if err != nil {
+		return check{}, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	overlayPath, err := m.writeOverlay(directory)
 	if err != nil {
-		return err
+		return check{}, err
 	}
-	failedSeeds, failedTests, err := r.runChecks(ctx, overlayPath)
-	if err != nil {
-		return err
+	for _, candidate := range r.listChecks(m, recorded) {
+		if detector, err = candidate.run(ctx, overlayPath); err != nil {
+			return check{}, err
+		} else if detector == (check{}) {
+			continue
+		}
+		if failed, err := detector.run(ctx, ""); err != nil || failed == (check{}) {
+			return detector, err
+		}
+		return check{}, fmt.Errorf("%s also fails on the unmodified code", detector)
 	}
-	detection := fmt.Sprintf("none of %d | ", r.SeedCount)
-	if len(failedSeeds) > 0 {
-		detection = fmt.Sprintf("%d | `%s`", failedSeeds[0].Seed, failedSeeds[0].Failure.Checker)
+	return check{}, fmt.Errorf("neither a directed test nor any of %d seeds fails", r.SeedCount)
+}
+
+// listChecks orders the checks by their expected cost per detection. The recorded one usually still fails,
+// so a repeated run costs little more than one compilation for each mutation.
+func (r Runner) listChecks(m mutation, recorded check) (checks []check) {
+	if recorded != (check{}) {
+		checks = append(checks, recorded)
 	}
-	if extraCount := len(failedTests) - maxListedTests; extraCount > 0 {
-		failedTests = append(failedTests[:maxListedTests], fmt.Sprint(extraCount, " more"))
+	ownPackage, firstSeedCount := path.Dir(m.file), min(r.SeedCount, quickSeedCount)
+	checks = append(checks, check{Package: ownPackage}, check{Seed: 1, seedCount: firstSeedCount})
+	for _, name := range testedPackages {
+		if name != ownPackage {
+			checks = append(checks, check{Package: name})
+		}
 	}
-	fmt.Fprintf(output, "| `%s` | `%s` | %s | %s |\n", m.name, m.file, detection, strings.Join(failedTests, ", "))
-	if len(failedSeeds)+len(failedTests) == 0 {
-		return errors.New("neither a seed nor a directed test fails")
+	if r.SeedCount > firstSeedCount {
+		checks = append(checks, check{Seed: 1 + uint64(firstSeedCount), seedCount: r.SeedCount - firstSeedCount})
 	}
-	return nil
+	return checks
 }
 
 func (m mutation) getSourcePath() string { return filepath.Join("internal", m.file) }
@@ -128,34 +150,4 @@ func runGo(ctx context.Context, arguments ...string) ([]byte, error) {
 		err = fmt.Errorf("go %s: %w: %s", arguments[0], err, exitError.Stderr)
 	}
 	return output, err
-}
-
-func (r Runner) runSeeds(ctx context.Context, overlayPath string) (failed []sim.Result, err error) {
-	output, runErr := runGo(ctx, "run", "-exec", memoryLimiter, "-overlay", overlayPath, "./cmd/quorate-verify",
-		"simulate", "--json", "--max-failures", "1", "--count", strconv.Itoa(r.SeedCount), "--parallel",
-		strconv.Itoa(r.WorkerCount))
-	var summary sim.Summary
-	if err := json.Unmarshal(output, &summary); err != nil {
-		return nil, errors.Join(runErr, err)
-	}
-	return summary.Failed, nil
-}
-
-var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: Test(Case\d+|\w+)`)
-
-func runDirectedTests(ctx context.Context, overlayPath string) (failed []string, err error) {
-	// One test for each core would exceed the memory limit on a large machine.
-	output, err := runGo(ctx, "test", "-exec", memoryLimiter, "-overlay", overlayPath, "-vet=off", "-skip", "Seed",
-		"-parallel", "4", "./internal/verify/sim", "./internal/control", "./internal/metadata",
-		"./internal/engine", "./internal/engine/commit", "./internal/engine/merge", "./internal/engine/replication",
-		"./internal/engine/txn/...", "./internal/gateway", "./internal/node/repair")
-	for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
-		failed = append(failed, string(match[1]))
-		err = nil
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w%.2000s", err, output)
-	}
-	slices.Sort(failed)
-	return failed, nil
 }
