@@ -185,6 +185,12 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 		w.writeGauge("quorate_store_row_filter_keys", "Keys in the filter of row keys.", float64(store.RowFilterKeyCount))
 		w.writeGauge("quorate_store_record_index_bytes", "Memory of the value log's index.", float64(store.RecordIndexBytes))
 		w.writeGauge("quorate_store_indexed_rows", "Rows in the value log's index.", float64(store.IndexedRowCount))
+		w.writeGauge("quorate_store_value_log_bytes", "Size of the value log, with its garbage.", float64(store.ValueLogBytes))
+		w.writeGauge("quorate_store_live_value_bytes", "The value log without garbage, at the last census.",
+			float64(store.LiveValueBytes))
+		w.writeCounter("quorate_store_censuses_total", "Searches for the value log's garbage.", float64(store.CensusCount))
+		w.writeGauge("quorate_store_unconverted_bytes", "Rows of an earlier release that have yet to move to the value log.",
+			float64(store.UnconvertedBytes))
 		w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.",
 			float64(store.WrittenBytes))
 		w.writeCounter("quorate_store_write_stalls_total", "Write stalls of the store.", float64(store.WriteStallCount))

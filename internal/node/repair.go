@@ -141,7 +141,7 @@ func (n *node) readAppliedPosition() (api.Position, error) {
 // openStore takes a function that reports whether the cluster's version allows the value log.
 func (n *node) openStore(minAppliedIndex uint64, allowsValueLog func() bool) (*kvstore.Store, error) {
 	options := n.options.Store
-	options.SeparatesRows = allowsValueLog
+	options.RequiresOldFormat = func() bool { return !allowsValueLog() }
 	options.Budget = &n.ioBudget
 	options.Logger = n.logger
 	options.MinAppliedIndex = minAppliedIndex

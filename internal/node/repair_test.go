@@ -412,7 +412,7 @@ func TestScrubberRepairsARunningNode(t *testing.T) {
 		"control_file": {"control/raft.*", 30},
 		"old_segment":  {"log/000000000001.log", 3*4096 + 20},
 		"table":        {"store/data/*.sst", 30},
-		"blob_file":    {"store/data/*.blob", 30},
+		"value_file":   {"store/data/*.values", 30},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

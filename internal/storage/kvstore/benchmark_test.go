@@ -159,7 +159,7 @@ func BenchmarkStore(b *testing.B) {
 			directory := b.TempDir()
 			s, err := Open(directory, Options{
 				BlockCacheBytes: *cacheMiB << 20, RowCacheBytes: *cacheMiB << 20, WriteBufferBytes: *bufferMiB << 20,
-				SeparatesRows: getTestSeparation(),
+				RequiresOldFormat: isOldFormatTested,
 				// The same number of writes lies between two periodic flushes as at simulatedRate.
 				FlushInterval: 10 * time.Second * simulatedRate / time.Duration(cmp.Or(*writeRate, simulatedRate)),
 			})

@@ -147,7 +147,7 @@ func TestDamagedBlobFileIsDetectedBeforeRewrite(t *testing.T) {
 	for name, deletesPerFlush := range map[string]uint64{"compaction": deletedCount, "file rewrite": 100} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem := vfs.NewMem()
-			options := Options{FS: emptyBallastFS{fileSystem}, FlushInterval: time.Hour}
+			options := Options{FS: emptyBallastFS{fileSystem}, FlushInterval: time.Hour, RequiresOldFormat: requireOldFormat}
 			s, err := Open(testDirectory, options)
 			require.NoError(t, err)
 			compactAll := func() error {

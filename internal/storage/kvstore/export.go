@@ -161,7 +161,7 @@ func (s *Store) importProgress(changes batch, encoded []byte) error {
 	if err := imported.decode(encoded); err != nil {
 		return err
 	}
-	imported.mayHavePointers = s.separatesRows != nil && s.separatesRows()
+	imported.mayHavePointers = s.mayWritePointers()
 	changes.set(progressKey, imported.encode(), nil)
 	return nil
 }

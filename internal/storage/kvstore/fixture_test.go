@@ -30,33 +30,30 @@ type fixture struct {
 // newTestOptions returns sizes that make a short test flush, compact and evict.
 func newTestOptions(fs vfs.FS) Options {
 	return Options{
-		FS: fs, WriteBufferBytes: 128 << 10, BlockCacheBytes: 1 << 20, RowCacheBytes: 1 << 20, SeparatesRows: getTestSeparation(),
+		FS: fs, WriteBufferBytes: 128 << 10, BlockCacheBytes: 1 << 20, RowCacheBytes: 1 << 20, RequiresOldFormat: isOldFormatTested,
 	}
 }
 
-var separatesRows = flag.Bool("separates-rows", false, "use only the value log; otherwise tests run without and with it")
+var usesOldFormat = flag.Bool("old-format", false, "use only the format of release 0.4.0; otherwise tests run with both")
 
-// getTestSeparation returns Options.SeparatesRows for the layout under test.
-func getTestSeparation() func() bool {
-	if !*separatesRows {
-		return nil
-	}
-	return func() bool { return true }
-}
+func isOldFormatTested() bool { return *usesOldFormat }
 
-// getValueExtension returns the extension of the files that hold large rows in the layout under test.
+// requireOldFormat is Options.RequiresOldFormat for a test of Pebble's blob files.
+func requireOldFormat() bool { return true }
+
+// getValueExtension returns the extension of the files that hold large rows in the format under test.
 func getValueExtension() string {
-	if *separatesRows {
-		return valuelog.Extension
+	if *usesOldFormat {
+		return blobExtension
 	}
-	return blobExtension
+	return valuelog.Extension
 }
 
-// TestMain runs the tests on both layouts.
+// TestMain also runs the tests on the format that a store has until "upgrade finalize".
 func TestMain(m *testing.M) {
-	if m.Run() == 0 && !*separatesRows && flag.Lookup("test.bench").Value.String() == "" {
-		*separatesRows = true
-		fmt.Println("with the value log:")
+	if m.Run() == 0 && !*usesOldFormat && flag.Lookup("test.bench").Value.String() == "" {
+		*usesOldFormat = true
+		fmt.Println("with the old format:")
 		m.Run()
 	}
 }

@@ -26,6 +26,7 @@ import (
 //	't' table:u32 key                        as a row without data: a tombstone; see logentry.Catalog
 //	'w' index:u64                            a frame with the undecided write at that index (intent)
 //	'x' table:u32 expires_at:u64 key         (empty) stale unless the row has that expiry time
+//	0xff 'c'                                 the row key below which the conversion is complete; absent afterwards
 //	0xff 'v'                                 the end of the value log
 //
 // The spill database is separate and temporary:
@@ -173,6 +174,9 @@ func (p *progress) decode(data []byte) error {
 	}
 	return checkRecord(reader, "progress record")
 }
+
+// getFormatVersion takes an encoded progress record.
+func getFormatVersion(encoded []byte) byte { return wire.NewReader(encoded).Byte() }
 
 func readProgress(source reader) (result progress, err error) {
 	err = source.get(progressKey, result.decode)

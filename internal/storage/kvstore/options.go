@@ -30,10 +30,9 @@ type Options struct {
 	RequestIDRetention time.Duration
 	// RequestIDMemoryBytes keeps each ID beyond the retention, until the later ones take that much of the index.
 	RequestIDMemoryBytes int64
-	// SeparatesRows, if set, reports whether a drain moves its rows to the value log. That makes a cold read one disk read,
-	// for about 10 bytes of memory for each row, up to 5/16 of MemoryBytes. It needs format version 3, which release 0.4.0
-	// refuses. A store reads both kinds of row whatever this returns. See journal/value-log.md.
-	SeparatesRows func() bool
+	// RequiresOldFormat, if set, reports whether release 0.4.0 must still be able to open the store. Until the first Apply at
+	// which it does not, rows go to Pebble's blob files. From then on they go to the value log, and the older rows follow.
+	RequiresOldFormat func() bool
 	// MinAppliedIndex is an index that the store is known to have flushed. If it holds less, Open returns
 	// storage.ErrCorrupt and deletes no table.
 	MinAppliedIndex uint64
@@ -47,7 +46,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-func (o *Options) separatesRows() bool { return o.SeparatesRows != nil && o.SeparatesRows() }
+func (o *Options) allowsPointers() bool { return o.RequiresOldFormat == nil || !o.RequiresOldFormat() }
 
 func (o *Options) setDefaults() {
 	const fullSizeMemoryBytes = 8 << 30
@@ -72,6 +71,11 @@ type Metrics struct {
 	// ReadAmplification is the number of sorted runs that a read may have to consult.
 	ReadAmplification int
 	WriteStallCount   uint64
+	// UnconvertedBytes estimates the rows of an older format that have yet to move to the value log. It is 0 once none has.
+	UnconvertedBytes uint64
+	// ValueLogBytes is the part of DiskBytes that is in the value log. LiveValueBytes of it were no garbage at the last of
+	// CensusCount censuses.
+	ValueLogBytes, LiveValueBytes, CensusCount uint64
 	// RequestIndexBytes is the memory used by the index of request IDs.
 	RequestIndexBytes uint64
 	// RowFilterBytes is the memory of the filter of row keys. It is 0 until the filter is built.

@@ -41,7 +41,9 @@ func TestFailedBlobFileFailsItsCompactionAndIsDeleted(t *testing.T) {
 		}
 		return nil
 	}
-	s, err := Open(testDirectory, Options{FS: errorfs.Wrap(emptyBallastFS{vfs.NewMem()}, errorfs.InjectorFunc(inject))})
+	s, err := Open(testDirectory, Options{
+		FS: errorfs.Wrap(emptyBallastFS{vfs.NewMem()}, errorfs.InjectorFunc(inject)), RequiresOldFormat: requireOldFormat,
+	})
 	require.NoError(t, err)
 	buffer := s.database.(*writeBuffer)
 	flushOverlappingRows(t, s, valueBytes)

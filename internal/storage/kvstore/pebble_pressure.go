@@ -2,7 +2,6 @@ package kvstore
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,7 @@ const pressureInterval = 50 * time.Millisecond
 // pressures holds diskio.Task.GetPressure for each kind of background work. Each reaches 1 well before Pebble would
 // stall a write.
 type pressures struct {
-	flush, compaction, removal float64
+	flush, compaction, removal, collection float64
 	// admission is Pebble's part of Store.GetPressure.
 	admission float64
 }
@@ -26,7 +25,7 @@ type pressures struct {
 // sublevels.
 const maxL0FlushCount = 80
 
-var fullPressures = pressures{flush: 1, compaction: 1, removal: 1}
+var fullPressures = pressures{flush: 1, compaction: 1, removal: 1, collection: 1}
 
 // scaleBetween maps low to 0 and high to 1.
 func scaleBetween(value, low, high float64) float64 { return (value - low) / (high - low) }
@@ -56,29 +55,30 @@ func computePressures(metrics *pebble.Metrics, bufferedBytes uint64, writeBuffer
 // debt of a lower level reaches L0, whose compactions Pebble then postpones.
 //
 // The disk's part is about 0.5 when usableBytes, the free space above a node's reserve, equals what background work has
-// yet to free. Slower writes would not help a disk that is full of live data: the reserve handles that.
-func computeAdmissionPressure(metrics *pebble.Metrics, usableBytes uint64, writeBufferBytes int64) float64 {
+// yet to free. Slower writes would not help a disk that is full of live data: the reserve handles that. excessValueBytes is
+// the value log's part of that work.
+func computeAdmissionPressure(metrics *pebble.Metrics, excessValueBytes int64, usableBytes uint64, writeBufferBytes int64) float64 {
 	top, blobs := &metrics.Levels[0], &metrics.BlobFiles
 	flushCount := max(float64(top.Sublevels), float64(top.AggregateSize())/float64(writeBufferBytes))
 	excessGarbageBytes := max(float64(blobs.ValueSize)-float64(blobs.ReferencedValueSize)/(1-targetGarbageRatio), 0)
-	reclaimableBytes := excessGarbageBytes + float64(metrics.Table.ObsoleteSize+blobs.ObsoleteSize)
+	reclaimableBytes := excessGarbageBytes + float64(excessValueBytes) + float64(metrics.Table.ObsoleteSize+blobs.ObsoleteSize)
 	return max(flushCount/maxL0FlushCount,
 		reclaimableBytes/(reclaimableBytes+float64(usableBytes)+float64(writeBufferBytes)))
 }
 
 // measurePressures reads Pebble's metrics and the free space.
-func (p *pebbleDatabase) measurePressures(bufferedBytes uint64, writeBufferBytes int64) pressures {
-	usage, err := p.fs.GetDiskUsage(p.directory)
-	if err != nil {
-		usage.AvailBytes = math.MaxUint64 // A write reports a failed disk.
-	}
+func (p *pebbleDatabase) measurePressures(
+	bufferedBytes uint64, getExcessBytes func(usableBytes uint64) int64, writeBufferBytes int64,
+) pressures {
+	usableBytes := p.fs.space.measureSpace(p.fs)
 	metrics := p.db.Metrics()
 	result := computePressures(metrics, bufferedBytes, writeBufferBytes)
-	result.admission = computeAdmissionPressure(metrics, computeUsableBytes(usage), writeBufferBytes)
+	result.admission = computeAdmissionPressure(metrics, getExcessBytes(usableBytes), usableBytes, writeBufferBytes)
 	// Background work has no pauses left when admission begins to slow.
 	minPressure := scaleBetween(result.admission, 0.25, 0.5)
 	result.compaction = max(result.compaction, minPressure)
 	result.removal = max(result.removal, minPressure)
+	result.collection = minPressure
 	return result
 }
 

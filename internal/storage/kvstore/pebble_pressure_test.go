@@ -44,16 +44,16 @@ func TestAdmissionPressureFollowsL0AndReclaimableSpace(t *testing.T) {
 	metrics.Levels[0].Sublevels = 10
 	metrics.BlobFiles.ValueSize = 1000 * bufferBytes
 	metrics.BlobFiles.ReferencedValueSize = 800 * bufferBytes
-	require.Less(t, computeAdmissionPressure(&metrics, bufferBytes, bufferBytes), 0.5)
+	require.Less(t, computeAdmissionPressure(&metrics, 0, bufferBytes, bufferBytes), 0.5)
 
 	metrics.BlobFiles.ValueSize *= 2
-	require.Less(t, computeAdmissionPressure(&metrics, largeDiskBytes, bufferBytes), 0.5)
-	require.Greater(t, computeAdmissionPressure(&metrics, bufferBytes, bufferBytes), 0.99)
+	require.Less(t, computeAdmissionPressure(&metrics, 0, largeDiskBytes, bufferBytes), 0.5)
+	require.Greater(t, computeAdmissionPressure(&metrics, 0, bufferBytes, bufferBytes), 0.99)
 	atReserve := computeUsableBytes(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: largeDiskBytes})
-	require.Greater(t, computeAdmissionPressure(&metrics, atReserve, bufferBytes), 0.99)
+	require.Greater(t, computeAdmissionPressure(&metrics, 0, atReserve, bufferBytes), 0.99)
 
 	metrics.Levels[0].EstimatedReferencesSize = maxL0FlushCount * bufferBytes
-	require.InDelta(t, 1, computeAdmissionPressure(&metrics, largeDiskBytes, bufferBytes), 0.01)
+	require.InDelta(t, 1, computeAdmissionPressure(&metrics, 0, largeDiskBytes, bufferBytes), 0.01)
 }
 
 func TestPressureRisesWhileADrainIsBlocked(t *testing.T) {

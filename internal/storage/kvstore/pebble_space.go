@@ -15,7 +15,8 @@ const (
 	// Space is scarce below the lower of these, which is twice a node's default reserve.
 	maxScarceBytes, scarceDiskDivisor = 2 << 30, 5
 	// scarceGarbageRatio replaces targetGarbageRatio while it is.
-	scarceGarbageRatio = 0.05
+	scarceGarbageRatio    = 0.05
+	unknownAvailableBytes = 1 << 60
 )
 
 // spaceGauge tells whether a database's disk is nearly full.
@@ -24,9 +25,14 @@ type spaceGauge struct {
 	isScarce  atomic.Bool
 }
 
-func (g *spaceGauge) measureSpace(fileSystem vfs.FS) {
+// measureSpace returns the result of computeUsableBytes.
+func (g *spaceGauge) measureSpace(fileSystem vfs.FS) (usableBytes uint64) {
 	usage, err := fileSystem.GetDiskUsage(g.directory)
-	g.isScarce.Store(err == nil && usage.AvailBytes < computeScarceBytes(usage))
+	if err != nil {
+		usage.AvailBytes = unknownAvailableBytes // A write reports a failed disk.
+	}
+	g.isScarce.Store(usage.AvailBytes < computeScarceBytes(usage))
+	return computeUsableBytes(usage)
 }
 
 func computeScarceBytes(usage vfs.DiskUsage) uint64 {

@@ -55,7 +55,7 @@ func TestCompactionWithoutSpaceDeletesItsOutput(t *testing.T) {
 func TestScarceSpaceFreesGarbageBelowTheNormalTarget(t *testing.T) {
 	const rowCount, deletedCount = 100, 15
 	fs := scarceFS{emptyBallastFS{vfs.NewMem()}}
-	s, err := Open(testDirectory, Options{FS: fs, FlushInterval: 100 * time.Millisecond})
+	s, err := Open(testDirectory, Options{FS: fs, FlushInterval: 100 * time.Millisecond, RequiresOldFormat: isOldFormatTested})
 	require.NoError(t, err)
 	require.NoError(t, applyRows(s, rowCount, testValueBytes))
 	require.NoError(t, s.Flush())
@@ -70,7 +70,7 @@ func TestScarceSpaceFreesGarbageBelowTheNormalTarget(t *testing.T) {
 	require.Eventually(t, func() bool {
 		// Pebble looks for a rewrite after each flush.
 		isFlushed := applyEntries(s, 0, newWriteEntry(newPut(2, "k", "v"))) == nil && s.Flush() == nil
-		return isFlushed && db.Metrics().BlobFiles.ValueSize < (rowCount-deletedCount/2)*testValueBytes
+		return isFlushed && db.Metrics().BlobFiles.ValueSize+uint64(getValueLog(s).GetTotals().ByteCount) < (rowCount-deletedCount/2)*testValueBytes
 	}, testTimeout, retryInterval)
 	require.NoError(t, s.Close())
 }

@@ -1,14 +1,22 @@
 package kvstore
 
 import (
+	"math"
 	"math/rand/v2"
+	"path"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tervola/quorate/internal/storage/valuelog"
 )
 
-// Values are kept in blob files, so that most compactions rewrite keys only. A compaction that does rewrite values
+// Pebble's blob files serve only a store that release 0.4.0 must still be able to open, and the spill database. Once a
+// store has pointerFormatVersion it writes no new one: compactions keep the references, until rowConverter replaces them.
+//
+// Before that, values are kept in blob files, so that most compactions rewrite keys only. A compaction that does rewrite values
 // frees a blob file only if it covers the file's whole key range. Otherwise it leaves garbage, whose removal copies the
 // rest of the file again. So values are rewritten as they leave L0, where one compaction covers whole files, and most
 // overwritten values are dropped. Its output files have narrow key ranges. See journal/store-steady-state.md.
@@ -27,6 +35,7 @@ const (
 // valuePolicy decides which compactions rewrite values.
 type valuePolicy struct {
 	space         *spaceGauge
+	storedFormat  *atomic.Uint32
 	minRewriteAge time.Duration
 	// referenceDepthLimit belongs to the compaction that began last. Pebble calls getPolicy without an argument, directly
 	// after observeCompaction. If another compaction begins in between, the wrong limit costs only time.
@@ -56,12 +65,30 @@ func isL0LargeInput(info pebble.CompactionInfo) bool {
 }
 
 func (p *valuePolicy) getPolicy() pebble.ValueSeparationPolicy {
-	return pebble.ValueSeparationPolicy{
+	policy := pebble.ValueSeparationPolicy{
 		Enabled:            true,
 		MinimumSize:        minSeparatedValueBytes,
 		TargetGarbageRatio: p.space.getGarbageRatio(),
 		RewriteMinimumAge:  p.minRewriteAge,
 		// Pebble refuses to open with 0.
 		MaxBlobReferenceDepth: max(int(p.referenceDepthLimit.Load()), 1),
+	}
+	if p.storedFormat.Load() == pointerFormatVersion {
+		// With Enabled unset, compactions would copy the old values into the tables.
+		policy.MinimumSize, policy.MaxBlobReferenceDepth = math.MaxInt32, math.MaxInt32
+	}
+	return policy
+}
+
+// adaptLevelsToBlobFiles applies if names, which lists a database's directory, has blob files and no value log. An
+// overwritten blob keeps its space until the new key reaches it. So the upper levels are small, at the cost of rewriting
+// more keys. Pebble cannot change these sizes while it is open.
+func adaptLevelsToBlobFiles(settings *pebble.Options, names []string) {
+	hasFile := func(extension string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return path.Ext(name) == extension })
+	}
+	if hasFile(blobExtension) && !hasFile(valuelog.Extension) {
+		settings.LBaseMaxBytes = min(4*settings.LBaseMaxBytes, maxBaseLevelBytes)
+		settings.Experimental.LevelMultiplier = 30
 	}
 }

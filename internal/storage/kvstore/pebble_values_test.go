@@ -9,7 +9,7 @@ import (
 )
 
 func TestCompactionRewritesValuesOnlyIfL0IsALargeInput(t *testing.T) {
-	s, err := Open(testDirectory, Options{FS: emptyBallastFS{vfs.NewMem()}})
+	s, err := Open(testDirectory, Options{FS: emptyBallastFS{vfs.NewMem()}, RequiresOldFormat: requireOldFormat})
 	require.NoError(t, err)
 	db := s.database.(*writeBuffer).db
 	w := &workload{random: rand.New(rand.NewPCG(1, 0))}

@@ -13,7 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/storage/valuelog"
 )
 
-// A drain can move rows to the value log, and give Pebble only a pointer for each:
+// A drain moves rows to the value log, and gives Pebble only a pointer for each:
 //
 //	point read ──> recordIndex ──(ID)──────────────────────> value log: one read, which checks the key
 //	                   │ unknown, or another key's record       ▲
@@ -74,22 +74,40 @@ type separatedRows struct {
 	reads readTracker
 	// churnBytes estimates the garbage that has arisen since the last census began. It is positive if there can be any.
 	churnBytes atomic.Int64
+	// wasConverting says that the database had a conversionCursorKey when it was opened.
+	wasConverting bool
 
 	snapshotMutex sync.Mutex
 	snapshots     map[*resolvingSnapshot]struct{}
 }
 
+// openSeparatedRows also sets p.storedFormat.
 func openSeparatedRows(p *pebbleDatabase, mode openMode, maxOpenFiles int) (*separatedRows, error) {
-	options := valuelog.Options{FS: p.fs, Directory: p.directory, MaxOpenFiles: maxOpenFiles, IsReadOnly: mode == modeReadOnly}
-	err := p.get(valueLogEndKey, func(value []byte) error {
-		options.MinEnd = wire.NewReader(value).Uint()
+	opened := &separatedRows{snapshots: map[*resolvingSnapshot]struct{}{}}
+	end, err := readValueLogEnd(p)
+	err = errors.Join(err, p.get(progressKey, func(encoded []byte) error {
+		p.storedFormat.Store(uint32(getFormatVersion(encoded)))
 		return nil
-	})
+	}), p.get(conversionCursorKey, func([]byte) error {
+		opened.wasConverting = true
+		return nil
+	}))
 	if err != nil {
 		return nil, err
 	}
-	log, err := valuelog.Open(options)
-	return &separatedRows{log: log, snapshots: map[*resolvingSnapshot]struct{}{}}, err
+	opened.log, err = valuelog.Open(valuelog.Options{
+		FS: p.fs, Directory: p.directory, MinEnd: end, MaxOpenFiles: maxOpenFiles, IsReadOnly: mode == modeReadOnly,
+	})
+	return opened, err
+}
+
+// readValueLogEnd returns an end below which Pebble has flushed the pointers to all records.
+func readValueLogEnd(p *pebbleDatabase) (end uint64, err error) {
+	err = p.getFlushed(valueLogEndKey, func(value []byte) error {
+		end = wire.NewReader(value).Uint()
+		return nil
+	})
+	return end, err
 }
 
 // appendRows writes the separable rows of batches in order, and sets each batch's firstRecordID.
@@ -97,7 +115,7 @@ func (s *separatedRows) appendRows(batches []drainedBatch) error {
 	appender, nextID := s.log.NewAppender(), s.log.GetEnd()
 	for i := range batches {
 		drained := &batches[i]
-		if drained.forbidsPointers {
+		if !drained.allowsPointers {
 			continue
 		}
 		drained.firstRecordID = nextID
@@ -278,6 +296,12 @@ func (s *resolvingSnapshot) tryAddReference() bool {
 	if s.referenceCount > 0 {
 		s.referenceCount++
 	}
+	return s.referenceCount > 0
+}
+
+func (s *resolvingSnapshot) isOpen() bool {
+	s.separated.snapshotMutex.Lock()
+	defer s.separated.snapshotMutex.Unlock()
 	return s.referenceCount > 0
 }
 

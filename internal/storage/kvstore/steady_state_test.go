@@ -191,7 +191,7 @@ func measureScans(b *testing.B, s *Store) {
 func BenchmarkSteadyState(b *testing.B) {
 	s, err := Open(b.TempDir(), Options{
 		BlockCacheBytes: *cacheMiB << 20, RowCacheBytes: *cacheMiB << 20, WriteBufferBytes: *bufferMiB << 20,
-		Budget: startBudget(b), MemoryBytes: *memoryMiB << 20, SeparatesRows: getTestSeparation(),
+		Budget: startBudget(b), MemoryBytes: *memoryMiB << 20, RequiresOldFormat: isOldFormatTested,
 		// Request records take about a twentieth of the store.
 		RequestIDRetention: min(time.Duration(*preloadCount)*time.Second/simulatedRate, 15*time.Minute),
 	})

@@ -35,8 +35,8 @@ type Store struct {
 	runBackground func(work func())
 	retention     retentionPolicy
 	budget        *diskio.Budget
-	// separatesRows is nil for a store in memory.
-	separatesRows func() bool
+	// allowsPointers is nil for a store in memory.
+	allowsPointers func() bool
 
 	// mutex is held for reading during every use of database and spill, and for writing to replace them.
 	mutex    sync.RWMutex
@@ -81,11 +81,11 @@ func Open(directory string, options Options) (*Store, error) {
 	options.FS = diskio.RereadFS{FS: options.FS}
 	diskHealth := new(health)
 	return openStore(options.FS, directory, &Store{
-		health:        diskHealth,
-		budget:        options.Budget,
-		separatesRows: options.separatesRows,
-		runBackground: runGoroutine,
-		retention:     newRetentionPolicy(options.RequestIDRetention, options.RequestIDMemoryBytes),
+		health:         diskHealth,
+		budget:         options.Budget,
+		allowsPointers: options.allowsPointers,
+		runBackground:  runGoroutine,
+		retention:      newRetentionPolicy(options.RequestIDRetention, options.RequestIDMemoryBytes),
 		openDatabase: func(directory string, mode openMode) (database, error) {
 			return openPebble(directory, mode, options, diskHealth)
 		},
@@ -108,6 +108,8 @@ func openStore(fs vfs.FS, directory string, s *Store) (*Store, error) {
 	}
 	return s, nil
 }
+
+func (s *Store) mayWritePointers() bool { return s.allowsPointers != nil && s.allowsPointers() }
 
 // load completes a committed install, opens the database and derives the state in memory from it.
 func (s *Store) load() (err error) {

@@ -1,10 +1,12 @@
 package kvstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,22 +21,19 @@ import (
 // log by mark and sweep instead. A record is only ever unreferenced, never referenced again, which lets a census read
 // Pebble page by page while drains continue:
 //
-//  1. Fix the end of the records in question. Pebble has the pointers to all below it.
-//  2. Mark the records that Pebble's rows point to, in a Bloom filter. A false positive keeps garbage for one more cycle.
+//  1. Fix the end of the records in question. Pebble has flushed the pointers to all below it.
+//  2. Mark the records that Pebble's flushed rows point to, in a Bloom filter. No crash returns to an earlier state, and
+//     a later one has no others. So a flush that waits for space does not delay the census that would free it.
+//     A false positive keeps garbage for one more cycle.
 //  3. Mark those of each snapshot that is open now. A later snapshot has no others.
-//  4. Wait until Pebble has flushed what step 2 saw, so that no crash returns to an earlier state.
-//  5. Wait for the reads in progress, which may hold a pointer of an earlier state.
-//  6. Rewrite the files with the most garbage.
+//  4. Wait for the reads in progress, which may hold a pointer of an earlier state.
+//  5. Rewrite the files with the most garbage.
 //
 // A census reads every key, so it is due only once a fixed share of the rows may have died. Its cost for each write is
 // then the same at every size. That share is an estimate, since no write knows the size of the row that it replaces: a few
 // deletes may free most of the bytes. So any change also makes a census due, once that fits a small share of the time.
 
 const (
-	// After a collection, valueGarbageShare of the value log is garbage. The next is due after censusChurnShare of the
-	// live bytes. scarceGarbageRatio replaces both on a nearly full disk.
-	valueGarbageShare = 0.25
-	censusChurnShare  = 0.25
 	// After any change, a census is due once the time since the last is censusPauseFactor times that one's scan, or
 	// scarceCensusPauseFactor times on a nearly full disk.
 	censusPauseFactor, scarceCensusPauseFactor = 50, 4
@@ -42,16 +41,81 @@ const (
 	collectorInterval = time.Second
 )
 
+// garbageLimits says how much garbage the value log may have.
+type garbageLimits struct {
+	// A collection leaves keptBytes. The next is due after churnBytes more.
+	keptBytes, churnBytes int64
+}
+
+// computeGarbageLimits takes the space that the disk would have without any garbage as spareBytes. More garbage means
+// fewer copies and censuses. But it may take only half of spareBytes, because writes continue during a census and its
+// rewrites, which take many minutes in a large store. The lower bounds keep the cost of a write finite.
+func computeGarbageLimits(liveBytes, spareBytes, generationBytes int64) garbageLimits {
+	return garbageLimits{
+		keptBytes:  max(min(liveBytes, spareBytes)/3, int64(scarceGarbageRatio*float64(liveBytes))),
+		churnBytes: max(min(liveBytes/4, spareBytes/6), generationBytes),
+	}
+}
+
+// drainChurn is an estimate of the garbage that a census finds once flushed is closed.
+type drainChurn struct {
+	byteCount int64
+	flushed   <-chan struct{}
+}
+
 // valueCollector removes the garbage of a write buffer's value log.
 type valueCollector struct {
 	buffer *writeBuffer
-	// liveBytes is the result of the last census.
-	liveBytes atomic.Int64
+	// initialEnd is that of the log when it was opened. A crash may have left garbage beyond the end that Pebble holds.
+	initialEnd uint64
+	// liveBytes is the result of the last census. Before the first, it is the size of the log when it was opened.
+	liveBytes   atomic.Int64
+	censusCount atomic.Uint64
+	// churnLimit is the latest garbageLimits.churnBytes.
+	churnLimit atomic.Int64
+	// unflushed is the last drain, until its churn has been counted.
+	unflushed atomic.Pointer[drainChurn]
 	// requests has room for one request, which every drain sends.
 	requests chan struct{}
-	// scanEnd and scanDuration describe steps 2 and 3 of the last census. Only collectPeriodically uses them.
+
+	// Only collectPeriodically uses the next fields.
+
+	// scanEnd and scanDuration describe steps 2 and 3 of the last census.
 	scanEnd      time.Time
 	scanDuration time.Duration
+	// dueRatio is the churn ratio at which the next census is due. It is random, because all nodes apply the same log,
+	// and would otherwise collect at the same time.
+	dueRatio float64
+}
+
+func (c *valueCollector) initialize(w *writeBuffer) {
+	c.buffer, c.requests, c.initialEnd, c.dueRatio = w, make(chan struct{}, 1), w.separated.log.GetEnd(), drawDueRatio()
+	totalBytes := w.separated.log.GetTotals().ByteCount
+	c.liveBytes.Store(totalBytes)
+	c.churnLimit.Store(int64(w.generationBytes))
+	w.separated.churnBytes.Store(totalBytes)
+}
+
+func drawDueRatio() float64 { return 1 - rand.Float64()/4 }
+
+// addDrain requires that the previous drain is flushed.
+func (c *valueCollector) addDrain(drain *drainChurn) {
+	if previous := c.unflushed.Swap(drain); previous != nil {
+		c.buffer.separated.churnBytes.Add(previous.byteCount)
+	}
+}
+
+// computeLimits counts all that was appended since the last census as garbage.
+func (c *valueCollector) computeLimits(usableBytes uint64) (limits garbageLimits, garbageBytes int64) {
+	liveBytes := c.liveBytes.Load()
+	garbageBytes = max(c.buffer.separated.log.GetTotals().ByteCount-liveBytes, 0)
+	return computeGarbageLimits(liveBytes, int64(usableBytes)+garbageBytes, int64(c.buffer.generationBytes)), garbageBytes
+}
+
+// estimateExcessBytes returns the most that a collection would free. Writes slow down once that exceeds usableBytes.
+func (c *valueCollector) estimateExcessBytes(usableBytes uint64) int64 {
+	limits, garbageBytes := c.computeLimits(usableBytes)
+	return max(garbageBytes-limits.keptBytes, 0)
 }
 
 func (c *valueCollector) isCensusDue() bool {
@@ -60,20 +124,18 @@ func (c *valueCollector) isCensusDue() bool {
 		pause = scarceCensusPauseFactor * c.scanDuration
 	}
 	churnRatio := c.getChurnRatio()
-	return churnRatio >= 1 || (churnRatio > 0 && time.Since(c.scanEnd) >= max(pause, collectorInterval))
+	return churnRatio >= c.dueRatio || (churnRatio > 0 && time.Since(c.scanEnd) >= max(pause, collectorInterval))
 }
 
-// getChurnRatio is 1 when the estimated garbage makes a census due.
+// getChurnRatio is 1 when the estimated garbage has reached its limit.
 func (c *valueCollector) getChurnRatio() float64 {
-	liveBytes, churnBytes := float64(c.liveBytes.Load()), float64(c.buffer.separated.churnBytes.Load())
-	if c.buffer.fs.space.isScarce.Load() {
-		return churnBytes / (scarceGarbageRatio*liveBytes + 1)
-	}
-	return churnBytes / max(censusChurnShare*liveBytes, float64(c.buffer.generationBytes))
+	return float64(c.buffer.separated.churnBytes.Load()) / float64(c.churnLimit.Load())
 }
 
-// getPressure rises while the next census becomes due before this collection has ended.
-func (c *valueCollector) getPressure() float64 { return scaleBetween(c.getChurnRatio(), 0.5, 1.5) }
+// getPressure rises while the next census becomes due before this collection has ended, or before writes slow down.
+func (c *valueCollector) getPressure() float64 {
+	return max(scaleBetween(c.getChurnRatio(), 0.5, 1.5), c.buffer.fs.gauge.getPressures().collection)
+}
 
 // collectPeriodically returns once ctx ends or the store has failed.
 func (c *valueCollector) collectPeriodically(ctx context.Context) {
@@ -82,11 +144,16 @@ func (c *valueCollector) collectPeriodically(ctx context.Context) {
 	ticker := time.NewTicker(collectorInterval)
 	defer ticker.Stop()
 	for {
+		drain := cmp.Or(c.unflushed.Load(), new(drainChurn))
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		case <-c.requests:
+		case <-drain.flushed:
+			if c.unflushed.CompareAndSwap(drain, nil) {
+				w.separated.churnBytes.Add(drain.byteCount)
+			}
 		}
 		switch err := c.runDueWork(ctx); {
 		case err == nil || ctx.Err() != nil:
@@ -105,14 +172,21 @@ func (c *valueCollector) runDueWork(ctx context.Context) error {
 	if w.separated.log.GetEnd() == valuelog.FirstID || w.filter.complete.Load() == nil {
 		return nil
 	}
-	if w.fs.space.measureSpace(w.fs); c.isCensusDue() {
+	if c.measureLimits(); c.isCensusDue() {
 		churnBytes := w.separated.churnBytes.Swap(0)
 		if err := c.collectGarbage(ctx); err != nil {
 			w.separated.churnBytes.Add(churnBytes)
 			return err
 		}
+		c.dueRatio = drawDueRatio()
 	}
 	return classifyValueLogError(w.separated.log.MergeSmallFiles(ctx, c.getRewriteOptions()))
+}
+
+func (c *valueCollector) measureLimits() garbageLimits {
+	limits, _ := c.computeLimits(c.buffer.fs.space.measureSpace(c.buffer.fs))
+	c.churnLimit.Store(limits.churnBytes)
+	return limits
 }
 
 func (c *valueCollector) newTask() diskio.Task {
@@ -130,13 +204,17 @@ func (c *valueCollector) getRewriteOptions() valuelog.RewriteOptions {
 
 func (c *valueCollector) collectGarbage(ctx context.Context) error {
 	w, separated := c.buffer, c.buffer.separated
+	end, err := readValueLogEnd(w.pebbleDatabase)
+	if err != nil {
+		return err
+	}
 	marks := &recordMarks{
-		census: separated.log.NewCensus(w.getLastDrain().valueLogEnd), seed: maphash.MakeSeed(),
+		census: separated.log.NewCensus(max(end, c.initialEnd)), seed: maphash.MakeSeed(),
 		filter: newKeyFilter(int(separated.log.GetTotals().RecordCount)),
 	}
 	scanStart := time.Now()
-	err := scanRowPages(ctx, newPrefixSpan(prefixRow), c.newTask(), func(keys span) ([]byte, error) {
-		return marks.markPage(w.pebbleReader, keys)
+	err = scanRowPages(ctx, newPrefixSpan(prefixRow), c.newTask(), func(keys span) ([]byte, error) {
+		return marks.markPage(w.getFlushedReader(), keys)
 	})
 	marks.mayRepeat = true
 	for _, snapshot := range separated.listSnapshots() {
@@ -148,18 +226,11 @@ func (c *valueCollector) collectGarbage(ctx context.Context) error {
 		return err
 	}
 	c.scanEnd, c.scanDuration = time.Now(), time.Since(scanStart)
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-w.getLastDrain().flushed:
-	}
 	separated.reads.waitForReads()
 	c.liveBytes.Store(marks.census.SumLiveBytes())
-	garbageShare := valueGarbageShare
-	if w.fs.space.isScarce.Load() {
-		garbageShare = scarceGarbageRatio
-	}
-	return classifyValueLogError(separated.log.Collect(ctx, marks.census, marks.mayBeLive, garbageShare, c.getRewriteOptions()))
+	c.censusCount.Add(1)
+	keptBytes := c.measureLimits().keptBytes
+	return classifyValueLogError(separated.log.Collect(ctx, marks.census, marks.mayBeLive, keptBytes, c.getRewriteOptions()))
 }
 
 func (s *separatedRows) listSnapshots() []*resolvingSnapshot {

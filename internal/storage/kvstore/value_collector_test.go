@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
@@ -28,7 +29,7 @@ const churnKeyCount, churnWriteCount = 600, 40
 func openSeparated(t *testing.T, fs vfs.FS) *Store {
 	options := newTestOptions(emptyBallastFS{fs})
 	options.RowCacheBytes = 64 << 10
-	options.SeparatesRows = func() bool { return true }
+	options.RequiresOldFormat = nil
 	s, err := Open(testDirectory, options)
 	require.NoError(t, err)
 	return s
@@ -203,6 +204,47 @@ func TestCollectionWaitsForTheFlushThatItDependsOn(t *testing.T) {
 	require.NoError(t, errors.Join(restarted.Close(), s.Close()))
 }
 
+func TestCollectionFreesTheSpaceThatAFlushWaitsFor(t *testing.T) {
+	var isFull atomic.Bool
+	s := openSeparated(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch extension := path.Ext(operation.Path); {
+		case operation.Kind == errorfs.OpRemove && extension == valuelog.Extension:
+			isFull.Store(false)
+		case operation.Kind == errorfs.OpFileWrite && extension == tableExtension && isFull.Load():
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	require.NoError(t, errors.Join(applyRows(s, guardedRowCount, testValueBytes), s.Flush()))
+	snapshot, err := s.OpenSnapshot()
+	require.NoError(t, err)
+	require.NoError(t, dropAllTables(s))
+	assertRecordsStay(t, s)
+
+	isFull.Store(true)
+	require.NoError(t, applyEntries(s, 0, newWriteEntry(newPut(2, "k", "v"))))
+	require.ErrorIs(t, s.Flush(), storage.ErrDiskFull)
+	require.NoError(t, snapshot.Close())
+	waitForValueBytes(t, s, 0)
+	require.NoError(t, s.Close())
+}
+
+func TestGarbageLimitsLeaveRoomForTheWritesDuringACollection(t *testing.T) {
+	const liveBytes, generationBytes = 500 << 30, 256 << 20
+	large := computeGarbageLimits(liveBytes, 1<<50, generationBytes)
+	require.Equal(t, garbageLimits{keptBytes: liveBytes / 3, churnBytes: liveBytes / 4}, large)
+	for _, spareBytes := range []int64{liveBytes, liveBytes / 2, liveBytes / 5} {
+		limits := computeGarbageLimits(liveBytes, spareBytes, generationBytes)
+		require.LessOrEqual(t, limits.keptBytes+limits.churnBytes, spareBytes/2)
+		computePressure := func(churnBytes int64) float64 {
+			usableBytes := uint64(spareBytes - limits.keptBytes - churnBytes)
+			return computeAdmissionPressure(new(pebble.Metrics), churnBytes, usableBytes, generationBytes)
+		}
+		require.Less(t, computePressure(limits.churnBytes), 0.3, "writes are not slowed when a census is due")
+		require.Greater(t, computePressure(3*limits.churnBytes), 0.7, "they are before the disk is full")
+	}
+}
+
 func TestDroppedTableIsFreedWithoutSpaceForANewFile(t *testing.T) {
 	var isFull atomic.Bool
 	s := openSeparated(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -250,7 +292,7 @@ func TestColdReadIsOneReadOfTheValueLogAfterARestart(t *testing.T) {
 
 func TestRowsStayRightInAnIndexThatIsTooSmall(t *testing.T) {
 	options := newTestOptions(emptyBallastFS{vfs.NewMem()})
-	options.SeparatesRows, options.MemoryBytes = func() bool { return true }, 4<<10
+	options.RequiresOldFormat, options.MemoryBytes = nil, 4<<10
 	s, err := Open(testDirectory, options)
 	require.NoError(t, err)
 	for range 10 {
@@ -264,37 +306,19 @@ func TestRowsStayRightInAnIndexThatIsTooSmall(t *testing.T) {
 	require.NoError(t, s.Close())
 }
 
-func TestStoreChangesItsLayoutInBothDirections(t *testing.T) {
-	var separates atomic.Bool
-	options := newTestOptions(emptyBallastFS{vfs.NewMem()})
-	options.SeparatesRows = separates.Load
-	for _, next := range []bool{false, true, false, true} {
-		s, err := Open(testDirectory, options)
-		require.NoError(t, err)
-		hadRecords := getValueLog(s).GetEnd() > valuelog.FirstID
-		separates.Store(next)
-		require.NoError(t, errors.Join(applyChurn(s, 12), s.Flush()))
-		requireChurnRows(t, s)
-		stored, err := readProgress(s.database)
-		require.NoError(t, err)
-		require.Equal(t, next || hadRecords, stored.mayHavePointers)
-		require.NoError(t, s.Close())
-	}
-}
-
 func TestDeletedRowsAreFreedWhateverTheirSizeAndTheIndexKnows(t *testing.T) {
 	const smallRowCount, largeRowCount, largeRowBytes = 4000, 8, 200_000
 	for name, memoryBytes := range map[string]int64{"complete index": 0, "small index": 4 << 10} {
 		t.Run(name, func(t *testing.T) {
 			options := newTestOptions(emptyBallastFS{vfs.NewMem()})
-			options.SeparatesRows, options.MemoryBytes = func() bool { return true }, memoryBytes
+			options.RequiresOldFormat, options.MemoryBytes = nil, memoryBytes
 			s, err := Open(testDirectory, options)
 			require.NoError(t, err)
 			require.NoError(t, errors.Join(applyRows(s, largeRowCount, largeRowBytes), applyRows(s, smallRowCount, 100), s.Close()))
 			s, err = Open(testDirectory, options)
 			require.NoError(t, err)
 			collector := &s.database.(*writeBuffer).collector
-			require.Eventually(t, func() bool { return collector.liveBytes.Load() > 0 }, testTimeout, pollInterval)
+			require.Eventually(t, func() bool { return collector.censusCount.Load() > 0 }, testTimeout, pollInterval)
 			for index := range uint64(largeRowCount) {
 				deletion := logentry.Write{Table: 1, Key: []byte(formatRowKey(index + 1)), Delete: true}
 				require.NoError(t, applyEntries(s, 0, newWriteEntry(deletion)))
@@ -308,8 +332,8 @@ func TestDeletedRowsAreFreedWhateverTheirSizeAndTheIndexKnows(t *testing.T) {
 // Release 0.4.0 would decode a pointer as a row, unless the progress record makes it refuse the store.
 func TestNoPointerPrecedesItsFormatVersion(t *testing.T) {
 	var separates atomic.Bool
-	options := newTestOptions(emptyBallastFS{vfs.NewMem()})
-	options.SeparatesRows = separates.Load
+	options := newTestOptions(scarceFS{emptyBallastFS{vfs.NewMem()}}) // The conversion waits for space.
+	options.RequiresOldFormat = func() bool { return !separates.Load() }
 	s, err := Open(testDirectory, options)
 	require.NoError(t, err)
 	require.NoError(t, applyRows(s, 5, testValueBytes))
@@ -332,7 +356,7 @@ func TestImportWritesTheFormatVersionOfItsOwnLayout(t *testing.T) {
 	for _, isTargetSeparated := range []bool{false, true} {
 		openStore := func(isSeparated bool) *Store {
 			options := newTestOptions(emptyBallastFS{vfs.NewMem()})
-			options.SeparatesRows = func() bool { return isSeparated }
+			options.RequiresOldFormat = func() bool { return !isSeparated }
 			s, err := Open(testDirectory, options)
 			require.NoError(t, err)
 			return s

@@ -52,9 +52,9 @@ func (c *Census) SumLiveBytes() (liveBytes int64) {
 	return liveBytes
 }
 
-// selectVictims marks the files that free the most for each byte that they copy, until garbage is at most garbageShare of
-// the log, and every file that is free to remove.
-func (c *Census) selectVictims(garbageShare float64) (isVictim []bool) {
+// selectVictims marks the files that free the most for each byte that they copy, until at most keptBytes of garbage
+// are left, and every file that is free to remove.
+func (c *Census) selectVictims(keptBytes int64) (isVictim []bool) {
 	var offsets []int
 	var totalBytes int64
 	for offset, current := range c.files {
@@ -65,7 +65,7 @@ func (c *Census) selectVictims(garbageShare float64) (isVictim []bool) {
 	getLiveShare := func(offset int) float64 { return float64(c.getLiveBytes(offset)) / float64(c.files[offset].byteCount) }
 	slices.SortFunc(offsets, func(a, b int) int { return cmp.Compare(getLiveShare(a), getLiveShare(b)) })
 	isVictim = make([]bool, len(c.files))
-	maxTotalBytes := int64(float64(c.SumLiveBytes()) / (1 - garbageShare))
+	maxTotalBytes := c.SumLiveBytes() + keptBytes
 	for _, offset := range offsets {
 		if totalBytes > maxTotalBytes || !c.usages[offset].isReferenced {
 			isVictim[offset] = true
@@ -83,12 +83,12 @@ type RewriteOptions struct {
 	FileBytes int64
 }
 
-// Collect rewrites files until about garbageShare of the log is garbage. It keeps each record for which mayBeLive returns
+// Collect rewrites files until about keptBytes of garbage are left. It keeps each record for which mayBeLive returns
 // true. No record that the census lacks may be read any more, also after a crash.
 //
 // Files without a live record go first, because that needs no space. So it can continue on a full disk.
 func (l *Log) Collect(
-	ctx context.Context, census *Census, mayBeLive func(id uint64) bool, garbageShare float64, options RewriteOptions,
+	ctx context.Context, census *Census, mayBeLive func(id uint64) bool, keptBytes int64, options RewriteOptions,
 ) error {
 	type group struct {
 		files []*file
@@ -96,7 +96,7 @@ func (l *Log) Collect(
 		byteCount int64
 	}
 	var groups []group
-	isVictim := census.selectVictims(garbageShare)
+	isVictim := census.selectVictims(keptBytes)
 	for offset, current := range census.files {
 		if !isVictim[offset] {
 			continue

@@ -58,7 +58,8 @@ func (f *fixture) collectGarbage(garbageShare float64) {
 		census.AddReference(id, len(formatKey(id))+len(value))
 	}
 	isLive := func(id uint64) bool { return f.values[id] != nil }
-	require.NoError(f.t, f.Collect(f.t.Context(), census, isLive, garbageShare, f.getRewriteOptions()))
+	keptBytes := int64(float64(census.SumLiveBytes()) * garbageShare / (1 - garbageShare))
+	require.NoError(f.t, f.Collect(f.t.Context(), census, isLive, keptBytes, f.getRewriteOptions()))
 }
 
 // readAll reads the live records in ID order, or else in a random one.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the store's BenchmarkSteadyState in a memory control group, with rows of about eight times its memory: 11 million rows,
-# 90,000 writes/s and 20,000 uniform reads/s. FLAGs override those of the benchmark, such as -separates-rows.
+# 90,000 writes/s and 20,000 uniform reads/s. FLAGs override those of the benchmark, such as -old-format.
 # It needs root. TEST_BINARY is built by: go test -c ./internal/storage/kvstore
 set -euo pipefail
 (($# >= 1)) || { echo "usage: $0 TEST_BINARY [FLAG...]" >&2; exit 2; }
