@@ -169,8 +169,16 @@ func (c *rowConverter) finishSpan(ctx context.Context, converted span, isLast bo
 			}
 		}
 	}
-	if err := w.db.Compact(ctx, converted.lower, converted.upper, false); err != nil {
-		return classifyError(err)
+	// Pebble v2.1.7 can panic after the context of a waiting Compact has ended. pebbleDatabase.close ends the call instead.
+	result := make(chan error, 1)
+	w.manualCompactions.Go(func() { result <- w.db.Compact(context.WithoutCancel(ctx), converted.lower, converted.upper, false) })
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case err := <-result:
+		if err != nil {
+			return classifyError(err)
+		}
 	}
 	return w.update(func(changes batch) error {
 		if isLast {

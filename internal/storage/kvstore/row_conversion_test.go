@@ -171,6 +171,19 @@ func TestConversionWaitsForAnOlderSnapshotAndMovesWithACheckpoint(t *testing.T) 
 	require.NoError(t, errors.Join(s.Close(), target.Close()))
 }
 
+func TestStoreClosesAtAnyPointOfAConversion(t *testing.T) {
+	fs, random := createOldStore(t), rand.New(rand.NewPCG(1, 0))
+	for isRunning := true; isRunning; {
+		s := openSeparated(t, fs)
+		startConversion(t, s)
+		time.Sleep(time.Duration(random.Int64N(int64(s.GetApplied().Index-oldChurnCount) * int64(5*time.Millisecond))))
+		if isRunning = isConverting(t, s); !isRunning {
+			requireConverted(t, s)
+		}
+		require.NoError(t, s.Close())
+	}
+}
+
 func TestConversionContinuesAfterAFailedCompaction(t *testing.T) {
 	var failureCount atomic.Int64
 	var buffer atomic.Pointer[writeBuffer]
