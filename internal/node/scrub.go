@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,7 @@ func (i *instance) scrubFiles(disk *filedisk.Disk) {
 			n.scrub.passCount.Add(1)
 		}
 		pause = max(minScrubPause, min(scrubPauseFactor*time.Since(start), maxScrubPause))
+		pause -= rand.N(pause / 4) // Nodes that start together would otherwise always scrub together.
 	}
 }
 

@@ -198,7 +198,7 @@ func TestFailedSyncOfARewrittenBlobFileStopsTheStore(t *testing.T) {
 		return nil
 	}))
 	s, err := Open(testDirectory, Options{
-		FS: rewriteObserverFS{fileSystem, &rewriteOutput}, FlushInterval: 100 * time.Millisecond,
+		FS: rewriteObserverFS{fileSystem, &rewriteOutput}, FlushInterval: 100 * time.Millisecond, RequiresOldFormat: requireOldFormat,
 	})
 	require.NoError(t, err)
 	compactAll := func() error {

@@ -109,7 +109,11 @@ func (c *valueCollector) addDrain(drain *drainChurn) {
 func (c *valueCollector) computeLimits(usableBytes uint64) (limits garbageLimits, garbageBytes int64) {
 	liveBytes := c.liveBytes.Load()
 	garbageBytes = max(c.buffer.separated.log.GetTotals().ByteCount-liveBytes, 0)
-	return computeGarbageLimits(liveBytes, int64(usableBytes)+garbageBytes, int64(c.buffer.generationBytes)), garbageBytes
+	spareBytes := int64(usableBytes) + garbageBytes
+	if c.buffer.fs.space.isScarce.Load() {
+		spareBytes = 0 // The log and the compactions need what is left.
+	}
+	return computeGarbageLimits(liveBytes, spareBytes, int64(c.buffer.generationBytes)), garbageBytes
 }
 
 // estimateExcessBytes returns the most that a collection would free. Writes slow down once that exceeds usableBytes.
