@@ -68,7 +68,8 @@ func (m maskedScanner) scan(keys span, order direction, visit func(key, value []
 	if !m.hidden.overlapsSpan(keys) {
 		return m.base.scan(keys, order, visit)
 	}
-	parts := []span{{keys.lower, m.hidden.lower, keys.maxStepCount}, {m.hidden.upper, keys.upper, keys.maxStepCount}}
+	parts := []span{keys, keys}
+	parts[0].upper, parts[1].lower = m.hidden.lower, m.hidden.upper
 	if order == descending {
 		slices.Reverse(parts)
 	}

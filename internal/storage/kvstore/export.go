@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"math"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
@@ -54,6 +55,7 @@ func (s *Snapshot) ExportPage(query ExportQuery) (page []byte, scannedBytes int,
 			if len(query.Through) > 0 {
 				keys.upper = []byte(min(string(getSuccessor(query.Through)), string(keys.upper)))
 			}
+			keys.expected = scanSize{math.MaxInt, ExportPageBytes - scannedBytes}
 			err = source.scan(keys, ascending, addKey)
 		}
 		return err

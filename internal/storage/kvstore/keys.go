@@ -96,6 +96,8 @@ type span struct {
 	lower, upper []byte
 	// maxStepCount is storage.RangeQuery.MaxStepCount for a scan. It applies to each layer that keeps tombstones.
 	maxStepCount int
+	// expected lets a scan read its rows together.
+	expected scanSize
 }
 
 func (s span) contains(key []byte) bool {

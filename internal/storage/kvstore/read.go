@@ -2,7 +2,9 @@ package kvstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -80,6 +82,8 @@ func newRangeSpan(query storage.RangeQuery) span {
 	keys := span{
 		lower: encodeTableKey(prefixRow, query.Table, query.Start), upper: encodeTableKey(prefixRow, query.Table, query.End),
 	}
+	// The row after the last one tells whether the range continues.
+	keys.expected = scanSize{min(query.Limit-query.SpareCount, math.MaxInt-1) + 1, cmp.Or(query.StopBytes, api.MaxRangeBytes)}
 	if len(query.End) == 0 {
 		keys.upper = newTableSpan(prefixRow, query.Table).upper
 	}

@@ -39,9 +39,6 @@ const maxPointerBytes = 2 + binary.MaxVarintLen64 + binary.MaxVarintLen32
 // is scanned or exported.
 var valueLogEndKey = []byte{0xff, 'v'}
 
-// A scan reads the records of minScanBatchCount keys at once, and doubles that while its visitor continues.
-const minScanBatchCount, maxScanBatchCount, maxScanBatchBytes = 2, 64, 256 << 10
-
 // rowPointer is Pebble's value for a row in the value log.
 type rowPointer struct {
 	id   uint64
@@ -69,7 +66,8 @@ func isSeparable(key, value []byte) bool {
 
 // separatedRows is the value log of a database, with what its readers and its collector share.
 type separatedRows struct {
-	log *valuelog.Log
+	log        *valuelog.Log
+	scanMemory []byte
 	// reads counts the gets and scans of Pebble's current state until they have read their records.
 	reads readTracker
 	// churnBytes estimates the garbage that has arisen since the last census began. It is positive if there can be any.
@@ -82,7 +80,7 @@ type separatedRows struct {
 }
 
 // openSeparatedRows also sets p.storedFormat.
-func openSeparatedRows(p *pebbleDatabase, mode openMode, maxOpenFiles int) (*separatedRows, error) {
+func openSeparatedRows(p *pebbleDatabase, mode openMode, maxOpenFiles, scanCacheBytes int) (*separatedRows, error) {
 	opened := &separatedRows{snapshots: map[*resolvingSnapshot]struct{}{}}
 	end, err := readValueLogEnd(p)
 	err = errors.Join(err, p.get(progressKey, func(encoded []byte) error {
@@ -95,10 +93,22 @@ func openSeparatedRows(p *pebbleDatabase, mode openMode, maxOpenFiles int) (*sep
 	if err != nil {
 		return nil, err
 	}
+	if mode == modePrimary {
+		opened.scanMemory = mapMemory(scanCacheBytes)
+	}
 	opened.log, err = valuelog.Open(valuelog.Options{
 		FS: p.fs, Directory: p.directory, MinEnd: end, MaxOpenFiles: maxOpenFiles, IsReadOnly: mode == modeReadOnly,
+		ScanMemory: opened.scanMemory,
 	})
+	if err != nil {
+		unmapMemory(opened.scanMemory)
+	}
 	return opened, err
+}
+
+func (s *separatedRows) close() error {
+	defer unmapMemory(s.scanMemory)
+	return s.log.Close()
 }
 
 // readValueLogEnd returns an end below which Pebble has flushed the pointers to all records.
@@ -134,10 +144,16 @@ func (s *separatedRows) appendRows(batches []drainedBatch) error {
 	return classifyError(appender.Commit())
 }
 
-// readRecords is valuelog.Log.ReadRecords. It keeps the errors of visit apart from those of the files.
-func (s *separatedRows) readRecords(lookups []valuelog.Lookup, visit func(offset int, value []byte) error) error {
+type recordVisitor = func(offset int, value []byte) error
+
+func (s *separatedRows) readRecords(lookups []valuelog.Lookup, visit recordVisitor) error {
+	return visitRecords(s.log.ReadRecords, lookups, visit)
+}
+
+// visitRecords keeps the errors of visit apart from those of the files.
+func visitRecords(read func([]valuelog.Lookup, recordVisitor) error, lookups []valuelog.Lookup, visit recordVisitor) error {
 	var visitErr error
-	err := s.log.ReadRecords(lookups, func(offset int, value []byte) error {
+	err := read(lookups, func(offset int, value []byte) error {
 		visitErr = visit(offset, value)
 		return visitErr
 	})
@@ -186,90 +202,6 @@ func (r resolvingReader) get(key []byte, visit func(value []byte) error) error {
 		err = newMissingRecordError(pointer.id)
 	}
 	return err
-}
-
-func (r resolvingReader) scan(keys span, order direction, visit func(key, value []byte) error) error {
-	defer r.separated.reads.endRead(r.separated.reads.beginRead())
-	batch := scanBatch{separated: r.separated, visit: visit, maxCount: minScanBatchCount}
-	err := r.base.scan(keys, order, batch.addEntry)
-	// The visitor may stop before the key at which the step limit has ended the scan.
-	if batch.err == nil && (err == nil || errors.Is(err, storage.ErrStepLimit)) && batch.visitEntries() != nil {
-		return ignoreStop(batch.err)
-	}
-	return err
-}
-
-// scanBatch delays the entries of a scan from a pointer on, so that their records are read together.
-type scanBatch struct {
-	separated *separatedRows
-	visit     func(key, value []byte) error
-	// err has ended the scan.
-	err                 error
-	maxCount, byteCount int
-	entries             []scanEntry
-	// lookups has an element for each pointer among the entries, in order.
-	lookups []valuelog.Lookup
-	// copies holds the entries' bytes.
-	copies []byte
-}
-
-type scanEntry struct {
-	key, value []byte
-	// lookupOffset is that of the entry's lookup, or -1 if value is no pointer.
-	lookupOffset int
-}
-
-func (b *scanBatch) copyBytes(data []byte) []byte {
-	b.copies = append(b.copies, data...)
-	return b.copies[len(b.copies)-len(data):]
-}
-
-func (b *scanBatch) addEntry(key, value []byte) error {
-	pointer := decodePointer(key, value)
-	if pointer.id == 0 && len(b.entries) == 0 {
-		b.err = b.visit(key, value)
-		return b.err
-	}
-	entry := scanEntry{key: b.copyBytes(key), lookupOffset: -1}
-	if pointer.id == 0 {
-		entry.value = b.copyBytes(value)
-	} else {
-		entry.lookupOffset = len(b.lookups)
-		b.lookups = append(b.lookups, valuelog.Lookup{ID: pointer.id, Key: entry.key})
-	}
-	b.entries = append(b.entries, entry)
-	if b.byteCount += len(value) + pointer.size; len(b.entries) < b.maxCount && b.byteCount < maxScanBatchBytes {
-		return nil
-	}
-	b.maxCount = min(2*b.maxCount, maxScanBatchCount)
-	return b.visitEntries()
-}
-
-// visitEntries empties the batch, and sets err.
-func (b *scanBatch) visitEntries() error {
-	remaining := b.entries
-	// visitBefore visits the entries that precede the one with lookupOffset. A pointer among them has found no record.
-	visitBefore := func(lookupOffset int) (err error) {
-		for ; err == nil && len(remaining) > 0 && remaining[0].lookupOffset != lookupOffset; remaining = remaining[1:] {
-			if skipped := remaining[0].lookupOffset; skipped >= 0 {
-				return newMissingRecordError(b.lookups[skipped].ID)
-			}
-			err = b.visit(remaining[0].key, remaining[0].value)
-		}
-		return err
-	}
-	b.err = b.separated.readRecords(b.lookups, func(offset int, value []byte) error {
-		if err := visitBefore(offset); err != nil {
-			return err
-		}
-		remaining = remaining[1:]
-		return b.visit(b.lookups[offset].Key, value)
-	})
-	if b.err == nil {
-		b.err = visitBefore(len(b.lookups))
-	}
-	b.entries, b.lookups, b.copies, b.byteCount = b.entries[:0], b.lookups[:0], b.copies[:0], 0
-	return b.err
 }
 
 // resolvingSnapshot is a snapshot of Pebble whose records the collector keeps.

@@ -2,6 +2,7 @@ package kvstore
 
 import (
 	"errors"
+	"math"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
@@ -54,15 +55,16 @@ func (s *Snapshot) Scan(table api.TableID, visit func(key []byte, value storedva
 
 func (s *Snapshot) scanRows(keys span, visit func(rowKey []byte, value storedvalue.Value) error) error {
 	var page []byte
+	keys.expected = scanSize{math.MaxInt, scanPageBytes}
 	for hasMore := true; hasMore; {
 		page = page[:0]
 		hasMore = false
-		rowCount := 0
+		rowCount, byteCount := 0, 0
 		err := s.runReadStep(func(source reader) error {
 			return source.scan(keys, ascending, func(key, row []byte) error {
 				page = wire.AppendBytes(wire.AppendBytes(page, key), row)
 				rowCount++
-				if len(page) < scanPageBytes {
+				if byteCount += len(key) + len(row); byteCount < scanPageBytes {
 					return nil
 				}
 				keys.lower = getSuccessor(key)

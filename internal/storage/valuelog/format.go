@@ -156,12 +156,27 @@ type blockReader struct {
 	record
 }
 
-// openBlock verifies data, which was read from location.
-func (f *fileInfo) openBlock(location blockLocation, data []byte) (blockReader, error) {
+// verifyBlock takes data that was read from location, and returns it without its checksum.
+func (f *fileInfo) verifyBlock(location blockLocation, data []byte) ([]byte, error) {
 	if data = removeChecksum(data, location.firstID); data == nil {
-		return blockReader{}, f.newDamageError("block", location.start)
+		return nil, f.newDamageError("block", location.start)
 	}
-	return blockReader{source: *wire.NewReader(data), record: record{id: location.firstID}}, nil
+	return data, nil
+}
+
+// newBlockReader takes a result of verifyBlock.
+func newBlockReader(location blockLocation, data []byte) blockReader {
+	return blockReader{source: *wire.NewReader(data), record: record{id: location.firstID}}
+}
+
+// findRecord reports whether a later record than the last one read is lookup's, and if so stops there.
+func (b *blockReader) findRecord(lookup Lookup) bool {
+	for b.readNext() {
+		if b.id >= lookup.ID {
+			return b.id == lookup.ID && b.hasKey(lookup.Key)
+		}
+	}
+	return false
 }
 
 // readNext sets record, or returns false after the last one.

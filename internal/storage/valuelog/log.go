@@ -44,6 +44,8 @@ type Options struct {
 	MinEnd uint64
 	// MaxOpenFiles files stay open once they have been read. A read of any other opens and closes it.
 	MaxOpenFiles int
+	// ScanMemory, which may be empty, holds the blocks of scans until Close. A scan needs a page for each sorted run.
+	ScanMemory []byte
 	// IsReadOnly keeps the leftovers of a crash.
 	IsReadOnly bool
 }
@@ -52,9 +54,10 @@ type Options struct {
 type Log struct {
 	options Options
 	// files is immutable, and ascending by range. mutex serializes its replacement.
-	files     atomic.Pointer[[]*file]
-	mutex     sync.Mutex
-	openCount atomic.Int64
+	files        atomic.Pointer[[]*file]
+	mutex        sync.Mutex
+	openCount    atomic.Int64
+	getScanCache func() *scanCache
 }
 
 // Open ignores the directory's files that lack Extension. It reads no file.
@@ -63,7 +66,7 @@ func Open(options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{options: options}
+	l := &Log{options: options, getScanCache: sync.OnceValue(func() *scanCache { return newScanCache(options.ScanMemory) })}
 	files, leftovers := selectFiles(names)
 	l.files.Store(&files)
 	end := uint64(FirstID)

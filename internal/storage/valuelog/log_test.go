@@ -2,6 +2,7 @@ package valuelog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -32,7 +33,7 @@ func newFixture(t *testing.T, seed uint64) *fixture {
 }
 
 func (f *fixture) openLog(minEnd uint64) (err error) {
-	f.Log, err = Open(Options{FS: f.fs, Directory: "/", MinEnd: minEnd, MaxOpenFiles: 2})
+	f.Log, err = Open(Options{FS: f.fs, Directory: "/", MinEnd: minEnd, MaxOpenFiles: 2, ScanMemory: make([]byte, 16*pageBytes)})
 	return err
 }
 
@@ -71,15 +72,20 @@ func (f *fixture) readAll(isOrdered bool) error {
 	if !isOrdered {
 		f.random.Shuffle(len(lookups), func(i, j int) { lookups[i], lookups[j] = lookups[j], lookups[i] })
 	}
-	visitCount := 0
-	err := f.ReadRecords(lookups, func(offset int, value []byte) error {
-		require.Equal(f.t, visitCount, offset)
-		require.True(f.t, bytes.Equal(f.values[lookups[offset].ID], value))
-		visitCount++
-		return nil
-	})
-	require.True(f.t, err != nil || visitCount == len(lookups))
-	return err
+	var errs []error
+	// A scan follows the point reads, and then finds some of its own blocks.
+	for _, read := range []func([]Lookup, func(int, []byte) error) error{f.ReadRecords, f.ScanRecords, f.ScanRecords} {
+		visitCount := 0
+		err := read(lookups, func(offset int, value []byte) error {
+			require.Equal(f.t, visitCount, offset)
+			require.True(f.t, bytes.Equal(f.values[lookups[offset].ID], value))
+			visitCount++
+			return nil
+		})
+		require.True(f.t, err != nil || visitCount == len(lookups))
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
 }
 
 func (f *fixture) listNames() []string {

@@ -76,33 +76,54 @@ type Lookup struct {
 
 // readBatch holds the blocks that one call of diskio.ReadBatch reads.
 type readBatch struct {
+	// cache is nil except in a scan.
+	cache   *scanCache
+	records []batchRecord
+	// blocks and reads have corresponding elements. memory has their byteCount bytes.
 	blocks    []batchBlock
 	reads     []diskio.Read
 	memory    []byte
 	byteCount int
+	// cachedValues holds the values that cache had.
+	cachedValues []byte
 	// acquired and unkept are released after the reads.
 	acquired []*file
 	unkept   []vfs.File
 }
 
-// batchBlock may hold the records of the lookups [firstLookup, endLookup).
+// batchRecord is a lookup whose record is in the block at blockOffset if it exists. For -1, it has cachedValue.
+type batchRecord struct {
+	lookupOffset, blockOffset int
+	cachedValue               []byte
+}
+
 type batchBlock struct {
-	file                   *file
-	location               blockLocation
-	firstLookup, endLookup int
+	file     *file
+	location blockLocation
 }
 
 var batchPool = sync.Pool{New: func() any { return new(readBatch) }}
 
 // ReadRecords visits, in order, the value of each lookup whose record exists, until visit returns an error. offset is
 // that of the lookup, and value is valid only during the call. The reads of several lookups run in parallel.
-func (l *Log) ReadRecords(lookups []Lookup, visit func(offset int, value []byte) error) (err error) {
+func (l *Log) ReadRecords(lookups []Lookup, visit func(offset int, value []byte) error) error {
+	return l.readRecords(nil, lookups, visit)
+}
+
+// ScanRecords is ReadRecords for a part of a scan in key order, which later calls may continue.
+func (l *Log) ScanRecords(lookups []Lookup, visit func(offset int, value []byte) error) error {
+	return l.readRecords(l.getScanCache(), lookups, visit)
+}
+
+func (l *Log) readRecords(cache *scanCache, lookups []Lookup, visit func(offset int, value []byte) error) (err error) {
 	batch := batchPool.Get().(*readBatch)
 	defer batchPool.Put(batch)
+	batch.cache = cache
 	for next := 0; next < len(lookups) && err == nil; {
-		batch.blocks, batch.reads = batch.blocks[:0], batch.reads[:0]
-		for batch.byteCount = 0; next < len(lookups) && !batch.isFull() && err == nil; next++ {
-			err = l.planRead(batch, next, lookups[next].ID)
+		batch.records, batch.blocks, batch.reads = batch.records[:0], batch.blocks[:0], batch.reads[:0]
+		batch.byteCount, batch.cachedValues = 0, batch.cachedValues[:0]
+		for ; next < len(lookups) && !batch.isFull() && err == nil; next++ {
+			err = l.planRead(batch, next, lookups[next])
 		}
 		if err == nil {
 			batch.readBlocks()
@@ -114,46 +135,67 @@ func (l *Log) ReadRecords(lookups []Lookup, visit func(offset int, value []byte)
 	return err
 }
 
-// planRead adds the block of the lookup at offset, unless the previous lookup has the same.
-func (l *Log) planRead(batch *readBatch, offset int, id uint64) error {
-	source := l.acquireFile(id)
+// planRead adds the lookup at offset to the batch, and its block unless the batch or the cache has that.
+func (l *Log) planRead(batch *readBatch, offset int, lookup Lookup) error {
+	source := l.acquireFile(lookup.ID)
 	if source == nil {
 		return nil
 	}
 	batch.acquired = append(batch.acquired, source)
-	handle, isKept, err := l.openFile(source)
+	index, err := l.loadIndex(source)
 	if err != nil {
 		return err
-	} else if !isKept {
-		batch.unkept = append(batch.unkept, handle)
 	}
-	index := source.index.Load()
-	if index == nil {
-		loaded, err := source.readIndex(handle)
-		if err != nil {
-			return err
-		}
-		index = &loaded
-		source.index.Store(index)
-	}
-	location, isFound := source.findBlock(*index, id)
+	location, isFound := source.findBlock(index, lookup.ID)
 	if !isFound {
 		return nil
 	}
-	if last := len(batch.blocks) - 1; last >= 0 && batch.blocks[last].file == source && batch.blocks[last].location == location {
-		batch.blocks[last].endLookup = offset + 1
+	valueStart := len(batch.cachedValues)
+	if batch.cachedValues, isFound = batch.cache.appendValue(batch.cachedValues, source.getID(), location, lookup); isFound {
+		batch.records = append(batch.records, batchRecord{offset, -1, batch.cachedValues[valueStart:]})
 		return nil
 	}
-	batch.blocks = append(batch.blocks, batchBlock{source, location, offset, offset + 1})
-	batch.reads = append(batch.reads, diskio.Read{File: handle, Offset: location.start})
-	batch.byteCount += int(location.end - location.start)
+	blockOffset := slices.Index(batch.blocks, batchBlock{source, location})
+	if blockOffset < 0 {
+		handle, isKept, err := l.openFile(source)
+		if err != nil {
+			return err
+		} else if !isKept {
+			batch.unkept = append(batch.unkept, handle)
+		}
+		blockOffset = len(batch.blocks)
+		batch.blocks = append(batch.blocks, batchBlock{source, location})
+		batch.reads = append(batch.reads, diskio.Read{File: handle, Offset: location.start})
+		batch.byteCount += int(location.end - location.start)
+	}
+	batch.records = append(batch.records, batchRecord{lookupOffset: offset, blockOffset: blockOffset})
 	return nil
 }
 
-func (b *readBatch) isFull() bool {
-	return len(b.reads) >= maxBatchCount || b.byteCount >= maxBatchBytes || len(b.unkept) >= maxUnkeptCount
+// loadIndex requires that source is acquired.
+func (l *Log) loadIndex(source *file) (blockIndex, error) {
+	if index := source.index.Load(); index != nil {
+		return *index, nil
+	}
+	handle, isKept, err := l.openFile(source)
+	if err != nil {
+		return nil, err
+	}
+	index, err := source.readIndex(handle)
+	if !isKept {
+		err = errors.Join(err, handle.Close())
+	}
+	if err == nil {
+		source.index.Store(&index)
+	}
+	return index, err
 }
 
+func (b *readBatch) isFull() bool {
+	return len(b.reads) >= maxBatchCount || b.byteCount+len(b.cachedValues) >= maxBatchBytes || len(b.unkept) >= maxUnkeptCount
+}
+
+// readBlocks leaves each of reads with an error, or with the result of verifyBlock as its buffer.
 func (b *readBatch) readBlocks() {
 	b.memory = slices.Grow(b.memory[:0], b.byteCount)
 	unused := b.memory[:b.byteCount]
@@ -162,6 +204,15 @@ func (b *readBatch) readBlocks() {
 		b.reads[i].Buffer, unused = unused[:size], unused[size:]
 	}
 	diskio.ReadBatch(b.reads)
+	for i, block := range b.blocks {
+		read := &b.reads[i]
+		if read.Err == nil {
+			read.Buffer, read.Err = block.file.verifyBlock(block.location, read.Buffer)
+		}
+		if read.Err == nil && b.cache.addBlock(block.file.getID(), block.location, read.Buffer) {
+			_ = read.File.Prefetch(block.location.end, getReadaheadBytes(block.location)) // A read reports the error.
+		}
+	}
 }
 
 func (b *readBatch) releaseFiles() (err error) {
@@ -176,23 +227,21 @@ func (b *readBatch) releaseFiles() (err error) {
 }
 
 func (b *readBatch) visitRecords(lookups []Lookup, visit func(offset int, value []byte) error) error {
-	for i, block := range b.blocks {
-		if err := b.reads[i].Err; err != nil {
-			return err
-		}
-		start, err := block.file.openBlock(block.location, b.reads[i].Buffer)
-		if err != nil {
-			return err
-		}
-		for offset := block.firstLookup; offset < block.endLookup; offset++ {
-			reader := start
-			for reader.readNext() && reader.id < lookups[offset].ID {
+	for _, planned := range b.records {
+		value := planned.cachedValue
+		if planned.blockOffset >= 0 {
+			read := &b.reads[planned.blockOffset]
+			if read.Err != nil {
+				return read.Err
 			}
-			if reader.id == lookups[offset].ID && reader.hasKey(lookups[offset].Key) {
-				if err := visit(offset, reader.value); err != nil {
-					return err
-				}
+			reader := newBlockReader(b.blocks[planned.blockOffset].location, read.Buffer)
+			if !reader.findRecord(lookups[planned.lookupOffset]) {
+				continue
 			}
+			value = reader.value
+		}
+		if err := visit(planned.lookupOffset, value); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -219,9 +268,9 @@ func scanFile(fs vfs.FS, path string, info *fileInfo, visit func(*record) error)
 				return err
 			}
 		}
-		var reader blockReader
-		reader, err = info.openBlock(location, window[location.start-windowStart:location.end-windowStart])
-		for err == nil && reader.readNext() {
+		var data []byte
+		data, err = info.verifyBlock(location, window[location.start-windowStart:location.end-windowStart])
+		for reader := newBlockReader(location, data); err == nil && reader.readNext(); {
 			err = visit(&reader.record)
 		}
 	}
