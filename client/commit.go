@@ -60,9 +60,9 @@ func validateOperations(operations []Operation) error {
 	for i := range operations {
 		switch {
 		case operations[i].name == "":
-			return newInvalidError("operation %d is the zero Operation: create it with Put, Delete, Add or Check", i+1)
-		case operations[i].hasZeroVersion:
-			return newInvalidError("operation %d requires version 0:0, which no key has: use IfAbsent", i+1)
+			return newInvalidError("operation %d is the zero Operation: create it with Put, Patch, Delete, Add or Check", i+1)
+		case operations[i].err != nil:
+			return newInvalidError("operation %d %v", i+1, operations[i].err)
 		}
 	}
 	return nil

@@ -1,20 +1,21 @@
 package client
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strconv"
 	"time"
 )
 
-// Operation is one step of a transaction. Create one with [Put], [Delete], [Add] or [Check].
+// Operation is one step of a transaction. Create one with [Put], [Patch], [Delete], [Add] or [Check].
 type Operation struct {
 	// The command is name, table, key, the operand if there is one, and modifiers.
 	name, table, key, operand string
 	hasOperand                bool
 	modifiers                 []string
-	// hasZeroVersion makes Commit fail, because such a condition can never hold.
-	hasZeroVersion bool
+	// err makes Commit fail with ErrInvalid. Its text follows "operation N".
+	err error
 }
 
 // Put sets a key to a copy of value.
@@ -30,7 +31,7 @@ func Add(table, key string, delta int64) Operation {
 	return Operation{name: "ADD", table: table, key: key, operand: strconv.FormatInt(delta, 10), hasOperand: true}
 }
 
-// Check changes nothing. It needs IfAbsent, IfExists or IfVersion.
+// Check changes nothing. It needs IfAbsent, IfExists, IfVersion or If.
 func Check(table, key string) Operation { return Operation{name: "CHECK", table: table, key: key} }
 
 // IfAbsent makes a Put or Check fail with ErrConflict if the key exists.
@@ -39,14 +40,16 @@ func (o Operation) IfAbsent() Operation { return o.addModifier("IFABSENT") }
 // IfExists makes an operation fail with ErrConflict if the key is absent.
 func (o Operation) IfExists() Operation { return o.addModifier("IFEXISTS") }
 
-// IfVersion makes a Put, Delete or Check fail with ErrConflict unless the key has version. The zero Position,
+// IfVersion makes a Put, Patch, Delete or Check fail with ErrConflict unless the key has version. The zero Position,
 // which Get returns for an absent key, is ErrInvalid: use IfAbsent.
 func (o Operation) IfVersion(version Position) Operation {
-	o.hasZeroVersion = version == (Position{})
+	if version == (Position{}) {
+		o.err = errors.New("requires version 0:0, which no key has: use IfAbsent")
+	}
 	return o.addModifier("IFVERSION", version.String())
 }
 
-// WithTTL makes the key of a Put expire after ttl, which must be positive and is rounded up to whole seconds.
+// WithTTL makes the key of a Put or Patch expire after ttl, which must be positive and is rounded up to whole seconds.
 func (o Operation) WithTTL(ttl time.Duration) Operation {
 	return o.addModifier("TTL", strconv.FormatInt(int64(math.Ceil(ttl.Seconds())), 10))
 }

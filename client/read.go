@@ -72,7 +72,12 @@ func newReadCommand(options ReadOptions, arguments ...string) *command {
 
 // Get reads a key. An absent key is not an error.
 func (c *Client) Get(ctx context.Context, table, key string, options ReadOptions) (Item, error) {
+	return c.getItem(ctx, table, key, options, nil)
+}
+
+func (c *Client) getItem(ctx context.Context, table, key string, options ReadOptions, clauses []string) (Item, error) {
 	command := newReadCommand(options, "GET", table, key)
+	command.appendText(clauses...)
 	if options == (ReadOptions{}) {
 		command.class = c.pendingKeys.selectReadClass(tableKey{table, key})
 	}

@@ -14,10 +14,20 @@ const (
 	ConflictAboveMax
 	ConflictNotInteger
 	ConflictOverflow
+	// The remaining reasons need ClusterVersion5.
+	ConflictField
+	ConflictPath
+	ConflictNotJSON
+	ConflictInvalidResult
+	// ConflictReasonCount is the number of reasons.
+	ConflictReasonCount
 )
 
 func (r ConflictReason) String() string {
-	return [...]string{"exists", "absent", "version", "below_min", "above_max", "not_integer", "overflow"}[r]
+	return [...]string{
+		"exists", "absent", "version", "below_min", "above_max", "not_integer", "overflow",
+		"field", "path", "not_json", "invalid_result",
+	}[r]
 }
 
 // Conflict identifies the condition that failed.

@@ -28,6 +28,12 @@ func ComputeFingerprint(operations []Operation) uint64 {
 		hash = xxh3.HashSeed(operation.Table, hash)
 		hash = xxh3.HashSeed(operation.Key, hash)
 		hash = xxh3.HashSeed(operation.Value, hash)
+		for j := range operation.FieldConditions {
+			// Only NOW has an empty operand. The first byte is no operation's kind.
+			condition := &operation.FieldConditions[j]
+			hash = xxh3.HashSeed(append(fields[:0], 0xff, byte(condition.Comparison)), hash)
+			hash = xxh3.HashSeed(condition.Operand, xxh3.HashSeed(condition.Pointer, hash))
+		}
 	}
 	return max(hash, 1)
 }

@@ -15,6 +15,8 @@ const (
 	OpDelete
 	OpAdd
 	OpCheck
+	// OpPatch has a JSON Patch or a JSON Merge Patch as its Value, which is never compressed. It needs ClusterVersion5.
+	OpPatch
 	// OperationKindCount is the number of kinds.
 	OperationKindCount
 )
@@ -73,11 +75,12 @@ type OperationProperties struct {
 	Reads RowPart
 	// Writes says that the operation changes its key, and so needs the right to write.
 	Writes bool
-	// Replaces says that the new row does not follow from the earlier one. Such a write leaves a tombstone while lost
-	// writes may be resubmitted.
+	// Replaces says that the write cannot be reordered with other writes of its key, as ADDs can among themselves. It
+	// leaves a tombstone while lost writes may be resubmitted.
 	Replaces bool
 	// Conditions lists the conditions that a client may give.
-	Conditions []Condition
+	Conditions            []Condition
+	AllowsFieldConditions bool
 }
 
 // ConditionProperties describes one Condition.
@@ -96,11 +99,17 @@ var (
 	operationTable = [256]OperationProperties{
 		OpPut: {
 			Name: "PUT", Operands: ValueOperands, Writes: true, Replaces: true,
-			Conditions: []Condition{IfAbsent, IfExists, IfVersion},
+			Conditions: []Condition{IfAbsent, IfExists, IfVersion}, AllowsFieldConditions: true,
 		},
-		OpDelete: {Name: "DELETE", Writes: true, Replaces: true, Conditions: []Condition{IfExists, IfVersion}},
-		OpAdd:    {Name: "ADD", Operands: CounterOperands, Reads: RowCounter, Writes: true, Conditions: []Condition{IfExists}},
-		OpCheck:  {Name: "CHECK", Conditions: []Condition{IfAbsent, IfExists, IfVersion}},
+		OpDelete: {
+			Name: "DELETE", Writes: true, Replaces: true, Conditions: []Condition{IfExists, IfVersion}, AllowsFieldConditions: true,
+		},
+		OpAdd:   {Name: "ADD", Operands: CounterOperands, Reads: RowCounter, Writes: true, Conditions: []Condition{IfExists}},
+		OpCheck: {Name: "CHECK", Conditions: []Condition{IfAbsent, IfExists, IfVersion}, AllowsFieldConditions: true},
+		OpPatch: {
+			Name: "PATCH", Operands: ValueOperands, Reads: RowValue, Writes: true, Replaces: true,
+			Conditions: []Condition{IfExists, IfVersion}, AllowsFieldConditions: true,
+		},
 	}
 	conditionTable = [256]ConditionProperties{
 		IfAbsent:       {Name: "IFABSENT", Reads: RowVersion},
@@ -133,6 +142,8 @@ type Operation struct {
 	Version    Position // Only if HasVersion.
 	// These are the CounterOperands. Min and Max are math.MinInt64 and math.MaxInt64 when the client gave none.
 	Delta, Min, Max int64
+	// FieldConditions must all hold, as well as Condition. The slice is immutable.
+	FieldConditions []FieldCondition
 }
 
 // GetOperands returns the set of operands that o uses.
@@ -146,6 +157,9 @@ func (o *Operation) ReadsTombstone() bool { return o.Condition.Properties().Read
 
 // GetReadPart returns the part of the row that the operation and its condition need.
 func (o *Operation) GetReadPart() RowPart {
+	if len(o.FieldConditions) > 0 {
+		return RowValue
+	}
 	return max(o.Kind.Properties().Reads, o.Condition.Properties().Reads)
 }
 
@@ -155,5 +169,5 @@ func (o *Operation) ReadsKey() bool { return o.GetReadPart() != RowNone }
 // WritesKey reports whether the operation changes its key.
 func (o *Operation) WritesKey() bool { return o.Kind.Properties().Writes }
 
-// ReplacesRow reports whether the operation writes a row that does not follow from the earlier one.
+// ReplacesRow reports whether the operation has the property Replaces.
 func (o *Operation) ReplacesRow() bool { return o.Kind.Properties().Replaces }

@@ -97,6 +97,8 @@ type Request struct {
 	Position     Position
 	Snapshot     *SnapshotRequest // Immutable; set if UsesSnapshot.
 	Query        *Query           // Immutable; set for KindQuery.
+	// Fields, unless nil, holds the JSON Pointers to which the front end reduces each row of the reply. It is not forwarded.
+	Fields [][]byte
 	// User is the authenticated user's name, or empty. With ID it is the request's identity.
 	User string
 	// Credential identifies the password that User gave, so that the leader can check the request against its own

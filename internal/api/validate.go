@@ -43,7 +43,7 @@ func (r *Request) validateLimits(framingBytes int) *Error {
 	}
 	switch r.Kind {
 	case KindWrite:
-		if last := len(r.Operations) - 1; last > 0 && framingBytes > 0 && isResubmissionMark(&r.Operations[last]) {
+		if last := len(r.Operations) - 1; last > 0 && framingBytes > 0 && IsResubmissionMark(&r.Operations[last]) {
 			return cmp.Or(validateOperations(r.Operations[:last], framingBytes), validateOperations(r.Operations[last:], 0))
 		}
 		return validateOperations(r.Operations, framingBytes)
@@ -71,8 +71,8 @@ func (r *Request) validateRowLimit() *Error {
 	return nil
 }
 
-// isResubmissionMark identifies the operation that a resubmission appends to a transaction, which may be at the limits.
-func isResubmissionMark(operation *Operation) bool {
+// IsResubmissionMark identifies the operation that a resubmission appends to a transaction, which may be at the limits.
+func IsResubmissionMark(operation *Operation) bool {
 	return operation.Condition == IfAbsent && len(operation.Table) > 0 && operation.Table[0] == InternalTablePrefix[0]
 }
 
@@ -99,6 +99,12 @@ func validateOperations(operations []Operation, framingBytes int) *Error {
 			return err
 		}
 		totalBytes += len(operation.Key) + valueBytes
+		if len(operation.FieldConditions) > 0 {
+			if err := operation.validateFieldConditions(); err != nil {
+				return err
+			}
+			totalBytes += operation.CountConditionBytes()
+		}
 	}
 	if totalBytes > MaxTransactionBytes {
 		return newLimitError("transaction", totalBytes, MaxTransactionBytes)

@@ -17,6 +17,7 @@ import (
 type ClientCommands struct {
 	Put      PutCommand      `cmd:"" group:"Data" help:"Set a key, and print the receipt."`
 	Get      GetCommand      `cmd:"" group:"Data" help:"Print a key's value."`
+	Patch    PatchCommand    `cmd:"" group:"Data" help:"Change fields of a row that holds JSON."`
 	Delete   DeleteCommand   `cmd:"" group:"Data" help:"Remove a key."`
 	Add      AddCommand      `cmd:"" group:"Data" help:"Add to a counter."`
 	Range    RangeCommand    `cmd:"" group:"Data" help:"Print the keys in [start, end)."`

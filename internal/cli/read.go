@@ -42,12 +42,16 @@ func (f *ReadFlags) getReadOptions() client.ReadOptions {
 // GetCommand is `quorate get`.
 type GetCommand struct {
 	KeyArguments
+	Fields []string `name:"field" sep:"none" placeholder:"POINTER" help:"Print only this field of the row's JSON, such as /status. It may be repeated."`
 	ReadFlags
 	ClientFlags
 }
 
 // Run implements the command.
 func (c *GetCommand) Run(ctx context.Context, s *session) error {
+	if c.Fields != nil {
+		return printWith(s.PrintItem)(s.GetFields(ctx, c.Table, c.Key, c.getReadOptions(), c.Fields...))
+	}
 	return printWith(s.PrintItem)(s.Get(ctx, c.Table, c.Key, c.getReadOptions()))
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
@@ -91,10 +90,10 @@ func applyModifier[T any](
 // PutCommand is `quorate put`.
 type PutCommand struct {
 	KeyArguments
-	Value     string           `arg:"" help:"Value; - reads it from standard input."`
-	IfAbsent  bool             `xor:"condition" help:"Fail if the key exists."`
-	IfVersion *client.Position `xor:"condition" placeholder:"VERSION" help:"Fail unless the key has this version."`
-	TTL       *uint32          `name:"ttl" placeholder:"SECONDS" help:"Delete the key after this time."`
+	Value    string  `arg:"" help:"Value; - reads it from standard input."`
+	IfAbsent bool    `xor:"condition" help:"Fail if the key exists."`
+	TTL      *uint32 `name:"ttl" placeholder:"SECONDS" help:"Delete the key after this time."`
+	RowConditionFlags
 	WriteFlags
 	ClientFlags
 }
@@ -107,27 +106,24 @@ func (c *PutCommand) Run(ctx context.Context, s *session) (err error) {
 			return err
 		}
 	}
-	put := applyModifier(client.Put(c.Table, c.Key, value), client.Operation.IfVersion, c.IfVersion)
+	put := c.applyConditions(client.Put(c.Table, c.Key, value))
 	if c.IfAbsent {
 		put = put.IfAbsent()
 	}
-	if c.TTL != nil {
-		put = put.WithTTL(time.Duration(*c.TTL) * time.Second)
-	}
-	return c.commitOperation(ctx, s, put)
+	return c.commitOperation(ctx, s, applyTTL(put, c.TTL))
 }
 
 // DeleteCommand is `quorate delete`.
 type DeleteCommand struct {
 	KeyArguments
-	IfVersion *client.Position `xor:"condition" placeholder:"VERSION" help:"Fail unless the key has this version."`
+	RowConditionFlags
 	WriteFlags
 	ClientFlags
 }
 
 // Run implements the command.
 func (c *DeleteCommand) Run(ctx context.Context, s *session) error {
-	return c.commitOperation(ctx, s, applyModifier(client.Delete(c.Table, c.Key), client.Operation.IfVersion, c.IfVersion))
+	return c.commitOperation(ctx, s, c.applyConditions(client.Delete(c.Table, c.Key)))
 }
 
 // AddCommand is `quorate add`.

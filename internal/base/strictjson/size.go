@@ -3,19 +3,26 @@ package strictjson
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 // CheckSize bounds what Decode would allocate for data, which can be a hundred times its size. It stops at the first
-// excess element or token, and leaves invalid JSON for Decode to describe.
-func CheckSize(data []byte, maxArrayLength, maxTokenCount int) error {
+// excess element or token, and leaves invalid JSON for Decode to describe. It skips the values of the members in
+// rawNames, which must be decoded as Raw or Value wherever they occur.
+func CheckSize(data []byte, maxArrayLength, maxTokenCount int, rawNames ...string) error {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true))
 	for range maxTokenCount + 1 {
-		if _, err := decoder.ReadToken(); err != nil {
+		token, err := decoder.ReadToken()
+		kind, length := decoder.StackIndex(decoder.StackDepth())
+		if isName := kind == '{' && length%2 == 1; err == nil && isName && slices.Contains(rawNames, token.String()) {
+			err = decoder.SkipValue()
+		}
+		if err != nil {
 			return nil //nolint:nilerr // Decode stops there too.
 		}
-		if kind, length := decoder.StackIndex(decoder.StackDepth()); kind == '[' && length > int64(maxArrayLength) {
+		if kind == '[' && length > int64(maxArrayLength) {
 			path := formatPath(decoder.StackPointer().Parent())
 			return fmt.Errorf("field %s has more than %d elements, which is the limit", path, maxArrayLength)
 		}

@@ -41,9 +41,10 @@ func Decode(data []byte, target any) error {
 	return err
 }
 
-// rejectNull admits null as the whole document, and for a map, where it can only mean no entries.
+// rejectNull admits null as the whole document, as a Raw, and for a map, where it can only mean no entries.
 func rejectNull(decoder *jsontext.Decoder, target any) error {
-	if decoder.PeekKind() != 'n' || decoder.StackDepth() == 0 || reflect.TypeOf(target).Elem().Kind() == reflect.Map {
+	_, isRaw := target.(*Raw)
+	if decoder.PeekKind() != 'n' || decoder.StackDepth() == 0 || isRaw || reflect.TypeOf(target).Elem().Kind() == reflect.Map {
 		return errors.ErrUnsupported // Selects the type's own decoding.
 	}
 	err := decoder.SkipValue()

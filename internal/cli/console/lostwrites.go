@@ -68,6 +68,10 @@ func formatLostOperation(operation *client.LostOperation) string {
 	switch {
 	case operation.Delta != nil:
 		return fmt.Sprintf("%s %d", text, *operation.Delta)
+	case len(operation.Patch) > maxValueLength:
+		return fmt.Sprintf("%s (%d bytes)", text, len(operation.Patch))
+	case operation.Patch != nil:
+		return fmt.Sprintf("%s %q", text, []byte(operation.Patch))
 	case operation.Value == nil:
 		return text
 	case len(*operation.Value) > maxValueLength:

@@ -56,7 +56,9 @@ func parseTree(text []byte, start int) (parsed tree, end int) {
 		}
 		var child tree
 		child, end = parseTree(text, childStart)
-		child.name = name
+		if name != nil {
+			child.name = name.DecodeString()
+		}
 		parsed.children = append(parsed.children, child)
 	}
 }

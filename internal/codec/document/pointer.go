@@ -84,7 +84,7 @@ func findToken(text []byte, start int, token string) int {
 	}
 	for offset := start + 1; ; index-- {
 		name, child := findChild(text, offset, isObject)
-		if child < 0 || index == 0 || (isObject && string(name) == token) {
+		if child < 0 || index == 0 || (isObject && string(name.DecodeString()) == token) {
 			return child
 		}
 		offset = skipValue(text, child)
@@ -108,7 +108,7 @@ func ParseProjection[Text ~string | ~[]byte](pointers []Text) (*Projection, erro
 	for _, text := range pointers {
 		pointer, err := ParsePointer(string(text))
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("FIELDS: %w", err)
 		}
 		if !isListed[string(text)] {
 			isListed[string(text)] = true

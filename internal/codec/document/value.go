@@ -151,6 +151,9 @@ func (v Value) Members() iter.Seq2[[]byte, Value] {
 				return
 			}
 			offset = skipValue(v, start)
+			if name != nil {
+				name = name.DecodeString()
+			}
 			if !yield(name, v[start:offset:offset]) {
 				return
 			}
@@ -158,9 +161,9 @@ func (v Value) Members() iter.Seq2[[]byte, Value] {
 	}
 }
 
-// findChild returns the name and the start of the next value of a container, or -1 at its end. offset follows the
+// findChild returns the quoted name and the start of the next value of a container, or -1 at its end. offset follows the
 // opening bracket or the previous value.
-func findChild(text []byte, offset int, isObject bool) (name []byte, start int) {
+func findChild(text []byte, offset int, isObject bool) (name Value, start int) {
 	offset = skipSpace(text, offset)
 	switch text[offset] {
 	case ']', '}':
@@ -172,7 +175,7 @@ func findChild(text []byte, offset int, isObject bool) (name []byte, start int) 
 		return nil, offset
 	}
 	end := skipString(text, offset)
-	return Value(text[offset:end]).DecodeString(), skipSpace(text, skipSpace(text, end)+1)
+	return text[offset:end], skipSpace(text, skipSpace(text, end)+1)
 }
 
 func isSpace(character byte) bool {

@@ -262,7 +262,7 @@ func readError(reader *wire.Reader) *api.Error {
 	err.Reason = api.ErrorReason(reader.Bytes())
 	err.IsForAllAttempts = reader.Bool()
 	err.Conflict.Operation = int(min(reader.Uint(), api.MaxOperations))
-	err.Conflict.Reason = readEnum(reader, api.ConflictOverflow)
+	err.Conflict.Reason = readEnum(reader, api.ConflictReasonCount-1)
 	return err
 }
 

@@ -24,7 +24,8 @@ import (
 //	read      = consistency reverse table key end limit max_staleness reply_byte_limit position [snapshot] [query]
 //	query     = index field_count is_count
 //	snapshot  = position unix_millis ttl
-//	operation = kind condition table key [version] [value ttl | delta min max]
+//	operation = kind condition table key [version] [if_count if...] [value ttl | delta min max]    if condition has fieldsFlag
+//	if        = comparison is_now pointer operand
 const (
 	formatVersion     = 5
 	minRequestBytes   = 20
@@ -33,7 +34,9 @@ const (
 	maxAuthorBytes    = 20 // Without the two names.
 	authorFlag        = 0x80
 	// arrivalFlag and cancelsIDFlag, for api.Request.CancelsID, belong to a write.
-	arrivalFlag, cancelsIDFlag = 0x40, 0x20
+	arrivalFlag, cancelsIDFlag                     = 0x40, 0x20
+	fieldsFlag                                     = 0x80
+	minFieldConditionBytes, maxFieldConditionBytes = 4, 12 // Without the pointer and the operand.
 )
 
 // Every batch has flagAcceptsNames, without which a leader of release 0.4.0 sends no ReplyBatch.NodeNames.
@@ -85,7 +88,8 @@ func EstimateRequestSize(request *api.Request) int {
 
 // EstimateOperationSize returns an upper bound on the encoded size of operation.
 func EstimateOperationSize(operation *api.Operation) int {
-	return operationBytes + len(operation.Table) + len(operation.Key) + len(operation.Value)
+	return operationBytes + len(operation.Table) + len(operation.Key) + len(operation.Value) +
+		len(operation.FieldConditions)*maxFieldConditionBytes + operation.CountConditionBytes()
 }
 
 // EncodeRequests encodes batch with one allocation. It keeps no reference to batch.
@@ -324,10 +328,14 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 
 // AppendOperation encodes operation. Package lostwrite stores the result, so a change needs a new format there too.
 func AppendOperation(buffer []byte, operation *api.Operation) []byte {
-	buffer = append(buffer, byte(operation.Kind), byte(operation.Condition))
+	hasFields := len(operation.FieldConditions) > 0
+	buffer = append(buffer, byte(operation.Kind), byte(operation.Condition)|encodeFlag(hasFields, fieldsFlag))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, operation.Table), operation.Key)
 	if operation.HasVersion() {
 		buffer = wire.AppendPosition(buffer, operation.Version)
+	}
+	if hasFields {
+		buffer = appendFieldConditions(buffer, operation.FieldConditions)
 	}
 	switch operation.GetOperands() {
 	case api.ValueOperands:
@@ -342,11 +350,15 @@ func AppendOperation(buffer []byte, operation *api.Operation) []byte {
 // ReadOperation is the inverse of AppendOperation.
 func ReadOperation(reader *wire.Reader, operation *api.Operation) {
 	operation.Kind = api.OperationKind(reader.Byte())
-	operation.Condition = api.Condition(reader.Byte())
+	condition := reader.Byte()
+	operation.Condition = api.Condition(condition &^ fieldsFlag)
 	operation.Table = reader.OptionalBytes()
 	operation.Key = reader.OptionalBytes()
 	if operation.HasVersion() {
 		operation.Version = reader.Position()
+	}
+	if condition&fieldsFlag != 0 {
+		operation.FieldConditions = readFieldConditions(reader)
 	}
 	switch operation.GetOperands() {
 	case api.ValueOperands:
@@ -362,6 +374,32 @@ func ReadOperation(reader *wire.Reader, operation *api.Operation) {
 		operation.Max = reader.Int()
 	default:
 	}
+}
+
+func appendFieldConditions(buffer []byte, conditions []api.FieldCondition) []byte {
+	buffer = wire.AppendUint(buffer, uint64(len(conditions)))
+	for i := range conditions {
+		condition := &conditions[i]
+		buffer = wire.AppendBool(append(buffer, byte(condition.Comparison)), condition.IsNow)
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, condition.Pointer), condition.Operand)
+	}
+	return buffer
+}
+
+func readFieldConditions(reader *wire.Reader) []api.FieldCondition {
+	count := reader.Count(minFieldConditionBytes)
+	if count == 0 || count > api.MaxFieldConditions {
+		reader.Fail()
+		return nil
+	}
+	conditions := make([]api.FieldCondition, count)
+	for i := range conditions {
+		conditions[i] = api.FieldCondition{
+			Comparison: api.Comparison(reader.Byte()), IsNow: reader.Bool(),
+			Pointer: reader.OptionalBytes(), Operand: reader.OptionalBytes(),
+		}
+	}
+	return conditions
 }
 
 func remainingReadCount(reader *wire.Reader) int { return int(min(reader.Uint(), api.MaxRangeBytes)) }

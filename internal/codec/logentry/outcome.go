@@ -30,7 +30,7 @@ func AppendConflict(buffer []byte, conflict *Conflict) []byte {
 func ReadConflict(reader *wire.Reader) *Conflict {
 	operation, flagged := reader.Uint(), reader.Byte()
 	reason, isOriginal := api.ConflictReason(flagged&^originalFlag), flagged&originalFlag != 0
-	if operation > api.MaxOperations || reason > api.ConflictOverflow {
+	if operation > api.MaxOperations || reason >= api.ConflictReasonCount {
 		reader.Fail()
 	}
 	return &Conflict{api.Conflict{Operation: int(operation), Reason: reason}, string(reader.Bytes()), isOriginal}

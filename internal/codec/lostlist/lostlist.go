@@ -8,6 +8,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
+	"github.com/tervola/quorate/internal/codec/document"
 )
 
 // Query selects a page of one epoch's writes. Cursor is empty, or the Next of the previous page.
@@ -47,7 +48,7 @@ type Write struct {
 	Scope      string           `json:"scope,omitempty"`
 	Rule       string           `json:"rule"`
 	Operations []Operation      `json:"operations"`
-	// Abridged says that the write cannot be resubmitted, because its puts lack their values. If only a query has
+	// Abridged says that the write cannot be resubmitted, because its puts and patches lack their values. If only a query has
 	// acknowledged it, it also lacks Operations, and after an AWAIT it has only Position and the User that asked.
 	Abridged bool `json:"abridged,omitempty"`
 	// ResubmittedAt is the position of the transaction that has repeated the write.
@@ -56,18 +57,20 @@ type Write struct {
 
 // Operation has the fields of an operation of a transaction in the HTTP API.
 type Operation struct {
-	// Kind is put, delete, add or check.
-	Kind       string            `json:"operation"`
-	Table      string            `json:"table"`
-	Key        strictjson.Bytes  `json:"key"`
-	Value      *strictjson.Bytes `json:"value,omitempty"`
-	TTLSeconds uint32            `json:"ttl_seconds,omitempty"`
-	Delta      *int64            `json:"delta,omitempty"`
-	Min        *int64            `json:"min,omitempty"`
-	Max        *int64            `json:"max,omitempty"`
-	IfAbsent   bool              `json:"if_absent,omitempty"`
-	IfExists   bool              `json:"if_exists,omitempty"`
-	IfVersion  api.Position      `json:"if_version,omitzero"`
+	// Kind is put, patch, delete, add or check.
+	Kind       string                      `json:"operation"`
+	Table      string                      `json:"table"`
+	Key        strictjson.Bytes            `json:"key"`
+	Value      *strictjson.Bytes           `json:"value,omitempty"`
+	Patch      strictjson.Raw              `json:"patch,omitempty"`
+	TTLSeconds uint32                      `json:"ttl_seconds,omitempty"`
+	Delta      *int64                      `json:"delta,omitempty"`
+	Min        *int64                      `json:"min,omitempty"`
+	Max        *int64                      `json:"max,omitempty"`
+	IfAbsent   bool                        `json:"if_absent,omitempty"`
+	IfExists   bool                        `json:"if_exists,omitempty"`
+	IfVersion  api.Position                `json:"if_version,omitzero"`
+	If         []document.ConditionMessage `json:"if,omitempty"`
 }
 
 // NewOperation converts a valid operation.
@@ -76,8 +79,11 @@ func NewOperation(source *api.Operation) Operation {
 		Kind:  strings.ToLower(source.Kind.Properties().Name),
 		Table: string(source.Table), Key: source.Key, TTLSeconds: source.TTLSeconds, IfVersion: source.Version,
 		IfAbsent: source.Condition == api.IfAbsent, IfExists: source.Condition == api.IfExists,
+		If: document.NewConditionMessages(source.FieldConditions),
 	}
-	if source.GetOperands() == api.ValueOperands {
+	if source.Kind == api.OpPatch {
+		operation.Patch = document.ToRaw(source.Value)
+	} else if source.GetOperands() == api.ValueOperands {
 		operation.Value = new(strictjson.Bytes(source.Value))
 	}
 	if source.GetOperands() != api.CounterOperands {

@@ -49,7 +49,7 @@ type Record struct {
 	Operations []api.Operation
 	// Results holds the sum of each ADD, as in the receipt.
 	Results []int64
-	// IsAbridged says that the puts lack their values, or that only an OUTCOME or a CANCEL has acknowledged the write,
+	// IsAbridged says that the operations lack their values, patches and IF conditions, or that only an OUTCOME or a CANCEL has acknowledged the write,
 	// and there are no Operations.
 	IsAbridged bool
 }
@@ -80,14 +80,18 @@ func (r *Record) Encode() []byte {
 // that has no value or is invalid.
 func AbridgeRecord(data []byte) []byte {
 	record, err := DecodeRecord(data)
-	if err != nil || !slices.ContainsFunc(record.Operations, func(o api.Operation) bool { return len(o.Value) > 0 }) {
+	if err != nil || !slices.ContainsFunc(record.Operations, hasValues) {
 		return data
 	}
 	for i := range record.Operations {
-		record.Operations[i].Value = nil
+		record.Operations[i].Value, record.Operations[i].FieldConditions = nil, nil
 	}
 	record.IsAbridged = true
 	return bytes.Clone(record.Encode())
+}
+
+func hasValues(operation api.Operation) bool {
+	return len(operation.Value)+len(operation.FieldConditions) > 0
 }
 
 // DecodeRecord decodes and validates a record. The result aliases data.
@@ -197,7 +201,7 @@ type Resubmission struct {
 	// NewerKeyHashes identifies the counters that had changed since the loss, and to which it has added.
 	NewerKeyHashes []uint64
 	// ChangedSumKeyHashes identifies the other counters whose sums differ from those of the lost write, because an
-	// earlier lost write was skipped or is not listed.
+	// earlier lost write was skipped or is not listed. It also has the rows whose patches may have had other results.
 	ChangedSumKeyHashes []uint64
 	// Run is 0, or a random number that tells concurrent resubmissions of one write apart.
 	Run uint64

@@ -69,7 +69,7 @@ func (c *Codec) SampleStored(operations []api.Operation) {
 	current := c.catalog.Load()
 	for i := range operations {
 		stored := operations[i].Value
-		if len(stored) < minCompressedBytes && !IsCompressed(stored) {
+		if isStoredPlain(stored) || operations[i].Kind == api.OpPatch {
 			continue
 		}
 		t := current.tables[string(operations[i].Table)]

@@ -87,11 +87,8 @@ func (c *Codec) EncodeRequestInPlace(request *api.Request) { c.encodeValues(requ
 func (c *Codec) encodeValues(request *api.Request, isInPlace bool) {
 	for i := range request.Operations {
 		operation := &request.Operations[i]
-		if len(operation.Value) < minCompressedBytes && !IsCompressed(operation.Value) {
+		if isStoredPlain(operation.Value) || operation.Kind == api.OpPatch {
 			continue
-		}
-		if _, isCounter := ParseCounter(operation.Value); isCounter {
-			continue // ADD parses the stored form.
 		}
 		selected := c.plain
 		if t, ok := c.catalog.Load().tables[string(operation.Table)]; ok {
@@ -110,6 +107,30 @@ func (c *Codec) encodeValues(request *api.Request, isInPlace bool) {
 		}
 		operation.Value = selected.encode(output, operation.Value)
 	}
+}
+
+// isStoredPlain reports whether value is its own stored form with any dictionary. ADD parses the stored form of a counter.
+func isStoredPlain(value []byte) bool {
+	if len(value) < minCompressedBytes {
+		return !IsCompressed(value)
+	}
+	_, isCounter := ParseCounter(value)
+	return isCounter
+}
+
+// EncodeLike returns the stored form of value, which replaces the stored form previous in a table. It keeps the
+// dictionary of previous while the table allows that. Every reader of the row has needed that dictionary, so the choice
+// takes no clock, and is deterministic.
+func (c *Codec) EncodeLike(tableName, value, previous []byte) []byte {
+	if isStoredPlain(value) {
+		return value
+	}
+	current := c.catalog.Load()
+	selected := current.byID[GetDictionaryID(previous)]
+	if !slices.Contains(current.tables[string(tableName)].dictionaries, selected) {
+		selected = c.plain
+	}
+	return selected.encode(nil, value)
 }
 
 // Decode returns the value that stored represents. An error is permanent if its code is api.CodeErr.

@@ -3,6 +3,7 @@ package txn
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/slicepool"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -83,10 +84,11 @@ func (b *Batch) IsSequenced(offset int) bool { return b != nil && b.requests[off
 type Preparer struct {
 	store   storage.Store
 	catalog *catalog
+	codec   *storedvalue.Codec
 }
 
 // GetPreparer returns the Preparer for the last SetState.
-func (s *Sequencer) GetPreparer() *Preparer { return &Preparer{s.store, s.catalog} }
+func (s *Sequencer) GetPreparer() *Preparer { return &Preparer{s.store, s.catalog, s.codec} }
 
 // Prepare returns a batch for OpenBatch, or nil if p is nil or a read fails. It does not wait for the disk.
 func (p *Preparer) Prepare(requests []api.Request) *Batch {
@@ -105,7 +107,9 @@ func (p *Preparer) Prepare(requests []api.Request) *Batch {
 		if err != nil {
 			return nil // A worker repeats the read, and reports the error.
 		}
-		r.markReadyIfRead()
+		if r.markReadyIfRead(); r.state == stateReady {
+			speculateEdits(p.codec, r)
+		}
 	}
 	return batch
 }

@@ -63,7 +63,7 @@ func (o *outcomeOverlay) remove(record *pendingWrite) {
 	record.account.Add(-record.bytes)
 }
 
-func deleteIfNewest[Key comparable](records map[Key]*pendingWrite, key Key, record *pendingWrite) {
+func deleteIfNewest[Key, Record comparable](records map[Key]Record, key Key, record Record) {
 	if records[key] == record {
 		delete(records, key)
 	}

@@ -50,7 +50,7 @@ type rowCollector struct {
 func (s *Sequencer) Prefetch(batch *Batch) {
 	var queries readJob
 	for i := range batch.requests {
-		if r := &batch.requests[i]; r.state.isReading() {
+		if r := &batch.requests[i]; r.state == stateReading {
 			s.assignJob(r, &queries)
 		}
 	}
@@ -60,6 +60,9 @@ func (s *Sequencer) Prefetch(batch *Batch) {
 // AdvanceReads starts the job of the collected rows if it is due, and splits the overdue jobs.
 func (s *Sequencer) AdvanceReads(now host.Time) (deadline host.Time) {
 	deadline = s.splitOverdueJobs(now)
+	if s.reservations.hasWoken {
+		s.reservations.hasWoken, deadline = false, now
+	}
 	switch {
 	case len(s.rows.next.requests) == 0:
 	case now < s.rows.dueAt:
@@ -126,7 +129,7 @@ func (s *Sequencer) startJob(job *readJob, onEnd func()) {
 func (s *Sequencer) runReads(requests []*prefetchedRequest, done func()) {
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
-		unixMillis: s.PassedMillis,
+		unixMillis: s.PassedMillis, codec: s.codec,
 	}
 	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(requests) }, done)
 }

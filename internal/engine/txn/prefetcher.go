@@ -18,6 +18,7 @@ type prefetcher struct {
 	host          host.Host
 	store         storage.Store
 	awaitedTables *awaitedTableReader
+	codec         *storedvalue.Codec
 	isSpilled     bool
 	unixMillis    int64
 }
@@ -35,6 +36,7 @@ func (p *prefetcher) readAll(requests []*prefetchedRequest) error {
 		return err
 	}
 	for _, r := range requests {
+		speculateEdits(p.codec, r)
 		if r.query == nil {
 			continue
 		}

@@ -68,8 +68,8 @@ func (s *Sequencer) Admit(now host.Time, q *Queue, batch *Batch, operationBudget
 
 // takeCost returns r's part of an operation budget. A byte of new scope text takes about as long as an operation.
 func (s *Sequencer) takeCost(r *prefetchedRequest) int {
-	cost := max(len(r.keys), 1) + s.Scopes.compiledBytes
-	s.Scopes.compiledBytes = 0
+	cost := max(len(r.keys), 1) + s.Scopes.compiledBytes + s.editWork/workPerOperation
+	s.Scopes.compiledBytes, s.editWork = 0, 0
 	return cost
 }
 
@@ -84,7 +84,7 @@ func (s *Sequencer) SequenceReady(now host.Time, q *Queue, operationBudget *int)
 		if !r.state.isFinal() {
 			s.sequenceOnce(q, r)
 			*operationBudget -= s.takeCost(r)
-			if r.state == stateUnconfirmed {
+			if !r.state.isFinal() {
 				continue
 			}
 			if r.state == stateSequenced && q.ObserveLate != nil {
@@ -124,6 +124,7 @@ func (b *Batch) Abandon() {
 	for i := range b.requests {
 		r := &b.requests[i]
 		r.state = stateDiscarded
+		r.releaseReservation()
 		r.endWait()
 	}
 	b.Release()

@@ -17,14 +17,18 @@ import (
 //	                         stateUnconfirmed
 //	                           ↑         ↓
 //	stateReading ───────> stateReady ────┴──> stateSequenced or stateDiscarded
+//	                         ↑    ↓
+//	                      stateEditing
 //
 // Batch.Abandon moves a request from any state to stateDiscarded. The constants are in this order, so that one
-// comparison tells whether the state is final.
+// comparison tells whether a read remains, or whether the state is final.
 type requestState uint8
 
 const (
 	// stateReading means that a worker reads for the request, or is about to.
 	stateReading requestState = iota
+	// stateEditing means that a write waits for a reservation or for its edits (edits.go). It has changed nothing so far.
+	stateEditing
 	// stateReady means that no read remains. The request waits at most for the earlier ones of its session.
 	stateReady
 	// stateUnconfirmed means that a write waits in Queue.unconfirmed for a round. It has changed nothing so far.
@@ -35,7 +39,7 @@ const (
 	stateDiscarded
 )
 
-func (s requestState) isReading() bool { return s == stateReading }
+func (s requestState) isReading() bool { return s < stateReady }
 
 func (s requestState) isFinal() bool { return s >= stateSequenced }
 
@@ -47,7 +51,9 @@ type prefetchedRequest struct {
 	state requestState
 	// isFirstInSession says that the request waits in a Queue for its own reads alone.
 	isFirstInSession bool
-	nextInSession    *prefetchedRequest
+	// reservation is nil unless the request has been in stateEditing.
+	reservation   *reservation
+	nextInSession *prefetchedRequest
 
 	// keys has one element per operation, or one for a read.
 	keys []evaluate.Key
@@ -139,9 +145,12 @@ func (r *prefetchedRequest) markReadyIfRead() {
 	}
 }
 
-// dropRows frees what a read has fetched. Its batch may wait for another request, and the gateway then no longer counts
-// this one's reply byte limit.
-func (r *prefetchedRequest) dropRows() {
+// finishSequencing frees what the request has fetched or reserved. Its batch may wait for another request, and the
+// gateway then no longer counts this one's reply byte limit.
+func (r *prefetchedRequest) finishSequencing() {
+	r.batch.sequencedCount++
+	r.releaseReservation()
+	r.transaction.DropDocuments()
 	if r.Kind.IsRead() {
 		r.keys[0].Value.Data = nil
 		r.query = nil

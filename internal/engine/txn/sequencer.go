@@ -10,6 +10,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
@@ -60,6 +61,8 @@ type Appender interface {
 //   - It checks fences and admission (checks.go, admit.go), and waits for a round if a table grant could commit it
 //     (confirmation.go). Nothing has been logged or read yet, so the write can be refused, or start again later. A
 //     refusal under a client's ID cancels that ID (final_errors.go).
+//   - If it reads rows as documents, it brings their edits up to date (edits.go). That work has normally been done in
+//     stage 1 or 3. If much remains, the write returns to a worker, and starts again later.
 //   - Package evaluate computes its rows, or its conflict. A conflict under a client's ID is logged (outcomes.go), so
 //     that no other attempt of the request can succeed later.
 //   - logWrite gives the entry to the log, the overlay and the tracker together, so the next request sees it.
@@ -114,16 +117,20 @@ type Sequencer struct {
 	// evictedIndex is at or above every write that the overlays have dropped.
 	evictedIndex uint64
 	// applyMarks holds the applied indexes of the last evictionDelay, and the one before.
-	applyMarks deque.Deque[applyMark]
-	spill      spill
-	snapshots  snapshotQueue
-	rows       rowCollector
-	sharedJobs sharedJobs
+	applyMarks   deque.Deque[applyMark]
+	spill        spill
+	snapshots    snapshotQueue
+	rows         rowCollector
+	sharedJobs   sharedJobs
+	reservations reservations
+	codec        *storedvalue.Codec
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
 	horizon       storage.RequestHorizon
 	caller        commit.Caller
+	currentRows   currentRows
+	editWork      int
 	dependencies  dependencySet
 	predecessors  []*commit.KeyOrder
 	writtenTables []*table
@@ -144,6 +151,7 @@ func NewSequencer(
 		seed:           hashSeed(h.WallTime().UnixNano()),
 		merged:         mergedIDs{indexes: map[api.RequestID]uint64{}},
 		outcomes:       newOutcomeOverlay(),
+		codec:          storedvalue.NewCodec(nil),
 		snapshots:      newSnapshotQueue(store, appender),
 		safeIndexScope: newSafeIndexScope("lost ID"),
 	}
@@ -153,6 +161,7 @@ func NewSequencer(
 // the epoch's first entry. getAwaited returns the nodes that a fence waits for.
 func (s *Sequencer) SetState(state *metadata.State, getAwaited func(*metadata.Fence) api.NodeSet) {
 	previous := s.catalog
+	s.codec.SetState(state)
 	s.state, s.catalog = state, newCatalog(state, s.seed, getAwaited)
 	s.environment = evaluate.Environment{Epoch: state.Epoch, Refresher: overlayRefresher{s}}
 	s.environment.Catalog = s.catalog.logged
@@ -167,14 +176,13 @@ func (s *Sequencer) prepareSequencing(now host.Time) {
 	s.Scopes.expireInline(now)
 }
 
-// sequenceOnce moves a request whose reads are complete to a final state, or to stateUnconfirmed.
+// sequenceOnce moves a request whose reads are complete to a final state, to stateUnconfirmed or to stateEditing.
 func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 	deferrals := &q.Deferrals
 	deferrals.knownCount = request.batch.DeferralCount
 	if request.Session != 0 && deferrals.isBlocked(request.Session) {
 		request.state = stateDiscarded
-		request.dropRows()
-		request.batch.sequencedCount++
+		request.finishSequencing()
 		return
 	}
 	request.state = stateSequenced
@@ -184,6 +192,8 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 	switch err := s.sequenceRequest(request); {
 	case err != nil:
 		s.caller.Respond().Error = err
+	case request.state == stateEditing:
+		return
 	case request.state == stateUnconfirmed:
 		q.unconfirmed = append(q.unconfirmed, request)
 		return
@@ -196,8 +206,7 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 			deferrals.blockSession(request.Session)
 		}
 	}
-	request.dropRows()
-	request.batch.sequencedCount++
+	request.finishSequencing()
 }
 
 // sequenceRequest returns an error that depends on no unresolved write, defers the request, or

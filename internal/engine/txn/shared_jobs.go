@@ -96,6 +96,7 @@ func copyRequests(requests []*prefetchedRequest) []*prefetchedRequest {
 			Request: r.Request, keys: keys[len(keys)-len(r.keys):], key: r.key, requiredByteLimit: r.requiredByteLimit,
 			needsRecord: r.needsRecord, record: r.record, lostRows: slices.Clone(r.lostRows),
 		}
+		copies[i].transaction = r.transaction.WithKeys(copies[i].keys)
 		if r.query != nil {
 			copies[i].query = new(*r.query)
 			copies[i].unrecordedIDs = maps.Clone(r.unrecordedIDs)

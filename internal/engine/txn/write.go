@@ -73,6 +73,9 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		r.state = stateUnconfirmed
 		return nil
 	}
+	if !s.completeEdits(r) {
+		return nil
+	}
 	s.markIDUsed(r)
 	pending := r.pending
 	pending.entry.WeakRules = writeScope.WeakRules

@@ -17,15 +17,15 @@ import (
 )
 
 // The routes whose bodies may exceed maxSmallBodyBytes, besides adminPattern.
-const putPattern, transactionPattern = "POST /v1/put", "POST /v1/txn"
+const putPattern, patchPattern, transactionPattern = "POST /v1/put", "POST /v1/patch", "POST /v1/txn"
 
 const (
 	// The limits admit the largest request even if JSON escapes every byte as \u00XX.
 	maxBodyBytes      = 7 * api.MaxTransactionBytes
 	maxPutBodyBytes   = 7 * api.MaxValueBytes
 	maxSmallBodyBytes = 64 << 10
-	// maxTokenCount exceeds that of a transaction whose every operation has every field.
-	maxTokenCount = 40 * api.MaxOperations
+	// maxTokenCount exceeds that of a transaction whose every operation has every field and one condition on a field.
+	maxTokenCount = 60 * api.MaxOperations
 	// A body of up to freeBodyBytes is neither charged to the input budget nor measured before it is decoded.
 	freeBodyBytes = 4 << 10
 	bodyTimeout   = time.Minute
@@ -97,7 +97,7 @@ func (e *exchange) getBodyLimit() int {
 	case pattern == transactionPattern && e.access.GetHighestRight() >= auth.Write:
 		return maxBodyBytes
 	case pattern == transactionPattern && e.access.GetHighestRight() == auth.Read, // The keys of checks are as large.
-		pattern == putPattern && e.access.GetHighestRight() >= auth.Write:
+		(pattern == putPattern || pattern == patchPattern) && e.access.GetHighestRight() >= auth.Write:
 		return maxPutBodyBytes
 	default:
 		return maxSmallBodyBytes
@@ -112,7 +112,7 @@ func (e *exchange) checkBodySize(size int64) error {
 		switch limit := e.getBodyLimit(); {
 		case size <= int64(limit):
 			return nil
-		case e.request.Pattern == putPattern && limit < maxPutBodyBytes:
+		case (e.request.Pattern == putPattern || e.request.Pattern == patchPattern) && limit < maxPutBodyBytes:
 			return api.Errorf(api.CodeNoPerm, "user %q lacks the write right on every table", e.access.GetOwner().User)
 		default:
 			return fmt.Errorf("request body is too large: the limit for this operation and user is %d bytes", limit)
@@ -157,7 +157,7 @@ func (e *exchange) decodeBody(message any) error {
 	defer e.dropBody()
 	err := e.runCodec(len(e.body), func() error {
 		if len(e.body) > freeBodyBytes {
-			if err := strictjson.CheckSize(e.body, api.MaxOperations, maxTokenCount); err != nil {
+			if err := strictjson.CheckSize(e.body, api.MaxOperations, maxTokenCount, "value", "patch"); err != nil {
 				return err
 			}
 		}

@@ -46,6 +46,18 @@ func listFieldValues(t *testing.T, schemas map[string]schema, field schema) fiel
 		values = fieldValues{[2]string{`"s1-2-3"`, `"s1-2-4"`}, []string{`""`, `"1:2"`, `0`}}
 	case name == "Bytes":
 		values = fieldValues{[2]string{`"k"`, `{"base64": "/w=="}`}, []string{`1`, `{}`, `{"base64": "!"}`, `"\ud800"`}}
+	case name == "Value":
+		return fieldValues{[2]string{`"k"`, `{"a": null}`}, []string{`1`, `null`, `{"base64": "!"}`, `"\ud800"`, `{"a": 1, "a": 2}`}}
+	case name == "Patch":
+		return fieldValues{[2]string{`{"a": null}`, `[]`}, []string{`1`, `null`, `"{}"`, `[{"op": "add"}]`}}
+	case name == "Fields":
+		values = fieldValues{[2]string{`["/a"]`, `["/a", ""]`}, []string{`"/a"`, `[null]`, `["a"]`}}
+	case name == "FieldConditions":
+		const format = `[{"pointer": "/a", "comparison": %s}]`
+		values.valid = [2]string{fmt.Sprintf(format, `"eq", "value": null`), fmt.Sprintf(format, `"eq", "now": true`)}
+		for _, rest := range []string{`"eq"`, `"=", "value": 1`, `"eq", "value": 1, "now": true`, `"eq", "value": 1e9999999999`} {
+			values.invalid = append(values.invalid, fmt.Sprintf(format, rest))
+		}
 	case field.Reference != "":
 		values = listFieldValues(t, schemas, schemas[name])
 	case field.Type == "string":
@@ -142,7 +154,9 @@ func TestEveryFieldReachesTheBackend(t *testing.T) {
 		}
 		recorded.Snapshot = nil // Its address would be printed.
 		received <- fmt.Sprintf("%+v %+v", recorded, request.Snapshot)
-		return respservertest.EchoKey(request)
+		response := respservertest.EchoKey(request)
+		response.Value = []byte("{}") // With fields, the row must hold JSON.
+		return response
 	})
 	node.Backend.SetHooks(nil, feedFunc(func(request api.ChangesRequest) { received <- fmt.Sprintf("%+v", request) }))
 	for _, shape := range listRequestShapes(t) {
@@ -156,6 +170,9 @@ func TestEveryFieldReachesTheBackend(t *testing.T) {
 			return <-received
 		}
 		for name, values := range shape.fields {
+			if name == "as_json" || name == "fields" {
+				continue // They change only the reply: see TestValueMayBeADocument.
+			}
 			field = name
 			first := recordRequest(name, values.valid[0])
 			assert.NotEqual(t, first, recordRequest(name, values.valid[1]), "%s ignores %s", shape.route, name)

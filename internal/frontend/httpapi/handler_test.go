@@ -148,7 +148,7 @@ func TestInvalidBodiesNameTheCause(t *testing.T) {
 	for _, test := range [][3]string{
 		{"put", `{"table": "t", "key": "k", "value": "v", "ifabsent": true}`, "unknown field"},
 		{"put", `{"table": "t", "key": "k"}`, "put requires value"},
-		{"put", `{"table": "t", "key": "k", "value": {"a": 1}}`, "expected a string or"},
+		{"put", `{"table": "t", "key": "k", "value": 1}`, "expected a string or"},
 		{"put", `{"table": "t", "key": "k", "value": "\ud800"}`, "surrogate"},
 		{"put", "{\"key\": \"\xff\"}", "invalid UTF-8"},
 		{"put", putBody + "{}", "after top-level value"},

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
+	"github.com/tervola/quorate/internal/codec/document"
 	"github.com/tervola/quorate/internal/frontend/service"
 )
 
@@ -20,16 +21,18 @@ type writeOptions struct {
 }
 
 type operationFields struct {
-	Table      string        `json:"table"`
-	Key        byteString    `json:"key"`
-	Value      *byteString   `json:"value"`
-	IfAbsent   bool          `json:"if_absent"`
-	IfExists   bool          `json:"if_exists"`
-	IfVersion  *api.Position `json:"if_version"`
-	TTLSeconds *uint32       `json:"ttl_seconds"`
-	Delta      *int64        `json:"delta"`
-	Min        *int64        `json:"min"`
-	Max        *int64        `json:"max"`
+	Table      string                      `json:"table"`
+	Key        byteString                  `json:"key"`
+	Value      *strictjson.Value           `json:"value"`
+	Patch      strictjson.Raw              `json:"patch"`
+	If         []document.ConditionMessage `json:"if"`
+	IfAbsent   bool                        `json:"if_absent"`
+	IfExists   bool                        `json:"if_exists"`
+	IfVersion  *api.Position               `json:"if_version"`
+	TTLSeconds *uint32                     `json:"ttl_seconds"`
+	Delta      *int64                      `json:"delta"`
+	Min        *int64                      `json:"min"`
+	Max        *int64                      `json:"max"`
 }
 
 type writeRequest struct {
@@ -52,11 +55,13 @@ type readOptions struct {
 	StaleMillis *uint32         `json:"stale_ms"`
 	After       *api.Position   `json:"after"`
 	At          *api.SnapshotID `json:"at"`
+	AsJSON      bool            `json:"as_json"`
 }
 
 type getRequest struct {
 	readOptions
-	Key byteString `json:"key"`
+	Key    byteString `json:"key"`
+	Fields []string   `json:"fields"`
 }
 
 type rangeRequest struct {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/codec/document"
 	"github.com/tervola/quorate/internal/frontend/service"
 )
 
@@ -77,12 +78,12 @@ func TestOpenAPISchemasMatchTheMessageTypes(t *testing.T) {
 	var specification openAPISpecification
 	require.NoError(t, json.Unmarshal(openAPIDocument, &specification))
 	for schemaNames, message := range map[string]any{
-		"PutRequest DeleteRequest AddRequest": writeRequest{}, "TransactionRequest": transactionRequest{},
+		"PutRequest PatchRequest DeleteRequest AddRequest": writeRequest{}, "TransactionRequest": transactionRequest{},
 		"Operation":  transactionOperation{},
 		"GetRequest": getRequest{}, "RangeRequest": rangeRequest{}, "AwaitRequest": awaitRequest{},
 		"OutcomeRequest": outcomeRequest{},
 		"CancelRequest":  cancelRequest{}, "ChangesRequest": changesRequest{}, "Row": rangeRow{}, "Change": change{},
-		"Loss": service.Loss{}, "Error": errorReply{},
+		"Loss": service.Loss{}, "FieldCondition": document.ConditionMessage{}, "Error": errorReply{},
 	} {
 		var fieldNames []string
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(message)) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
+	"github.com/tervola/quorate/internal/codec/document"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/service"
@@ -38,10 +39,11 @@ type operation func(*exchange) (any, error)
 const deletePattern, addPattern, cancelPattern = "POST /v1/delete", "POST /v1/add", "POST /v1/cancel"
 
 // effectPatterns holds the routes that have an effect under a request ID.
-var effectPatterns = []string{putPattern, deletePattern, addPattern, transactionPattern, cancelPattern}
+var effectPatterns = []string{putPattern, patchPattern, deletePattern, addPattern, transactionPattern, cancelPattern}
 
 var routes = map[string]operation{
 	putPattern:         newWriteOperation("put"),
+	patchPattern:       newWriteOperation("patch"),
 	deletePattern:      newWriteOperation("delete"),
 	addPattern:         newWriteOperation("add"),
 	transactionPattern: newOperation(runTransaction),
@@ -101,13 +103,35 @@ func (e *exchange) executeRead(request *api.Request, options readOptions) (api.R
 }
 
 func runGet(e *exchange, message *getRequest) (any, error) {
-	response, err := e.executeRead(&api.Request{Kind: api.KindGet, Key: message.Key}, message.readOptions)
+	request := api.Request{Kind: api.KindGet, Key: message.Key, Fields: convertFields(message.Fields)}
+	response, err := e.executeRead(&request, message.readOptions)
 	return getReply{
-		Value:     newOptional(strictjson.ConvertBytes(response.Value), response.Found),
+		Value:     newOptional(convertValue(response.Value, message.AsJSON || message.Fields != nil), response.Found),
 		Version:   newOptional(response.Version, response.Found),
 		InDoubt:   response.InDoubt,
 		TTLMillis: computeTTL(&response, response.ExpiresAt),
 	}, err
+}
+
+// convertFields returns the api.Request.Fields for the member fields, which is nil if it was omitted.
+func convertFields(pointers []string) (fields [][]byte) {
+	if pointers != nil {
+		fields = make([][]byte, len(pointers))
+	}
+	for i, pointer := range pointers {
+		fields[i] = []byte(pointer)
+	}
+	return fields
+}
+
+// convertValue returns what encodes a row's value. With asJSON, a document is embedded, in the form that a put accepts.
+func convertValue(value []byte, asJSON bool) any {
+	if asJSON {
+		if raw := document.ToRaw(value); raw != nil && strictjson.IsDocument(raw) {
+			return raw
+		}
+	}
+	return strictjson.ConvertBytes(value)
 }
 
 // computeTTL returns nil for a row that does not expire.
@@ -123,7 +147,7 @@ func runRange(e *exchange, message *rangeRequest) (any, error) {
 	response, err := e.executeRead(&request, message.readOptions)
 	rows := make([]rangeRow, len(response.Rows))
 	for i, row := range response.Rows {
-		rows[i] = rangeRow{row.Key, strictjson.ConvertBytes(row.Value), row.Version, computeTTL(&response, row.ExpiresAt)}
+		rows[i] = rangeRow{row.Key, convertValue(row.Value, message.AsJSON), row.Version, computeTTL(&response, row.ExpiresAt)}
 	}
 	return rangeReply{rows, newOptional(byteString(response.Next), len(response.Next) > 0), response.InDoubt}, err
 }

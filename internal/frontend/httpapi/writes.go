@@ -107,6 +107,16 @@ func (o *transactionOperation) convertOperation() (api.Operation, error) {
 		Kind: kind, Table: []byte(o.Table), Key: o.Key,
 		Value: getOrDefault(o.Value, nil), TTLSeconds: getOrDefault(o.TTLSeconds, 0),
 	}
+	if kind == api.OpPatch {
+		converted.Value = o.Patch
+	}
+	for i := range o.If {
+		condition, err := o.If[i].ToCondition()
+		if err != nil {
+			return api.Operation{}, fmt.Errorf("element %d of if: %w", i+1, err)
+		}
+		converted.FieldConditions = append(converted.FieldConditions, condition)
+	}
 	if converted.GetOperands() == api.CounterOperands {
 		converted.Delta = *o.Delta
 		converted.Min = getOrDefault(o.Min, math.MinInt64)
@@ -130,8 +140,12 @@ func (o *operationFields) validateFields(kind api.OperationKind) error {
 	switch {
 	case o.Table == "":
 		return errMissingTable
-	case hasValue != (o.Value != nil) || (!hasValue && o.TTLSeconds != nil):
-		return errors.New("put requires value, and only put allows value and ttl_seconds")
+	case (kind == api.OpPatch) != (o.Patch != nil):
+		return errors.New("patch requires the field patch, which no other operation allows")
+	case (kind == api.OpPut) != (o.Value != nil) || (!hasValue && o.TTLSeconds != nil):
+		return errors.New("put requires value, and only put allows value; only put and patch allow ttl_seconds")
+	case o.If != nil && (len(o.If) == 0 || !kind.Properties().AllowsFieldConditions):
+		return errors.New("if needs at least one condition, and add does not allow it")
 	case o.TTLSeconds != nil && *o.TTLSeconds == 0:
 		return errors.New("ttl_seconds is 0; expected 1 or more, or omit the field for no expiry")
 	case hasDelta != (o.Delta != nil) || (!hasDelta && (o.Min != nil || o.Max != nil)):

@@ -41,19 +41,19 @@ const (
 	optionsSyntax     = "[SCOPE scope] [ID request-id] [SINCE position]"
 	consistencySyntax = "[STALE milliseconds | AFTER position | AT snapshot]"
 	conditionSyntax   = "IFABSENT | IFEXISTS | IFVERSION version"
-	putSyntax         = "PUT table key value [" + conditionSyntax + "] [TTL seconds] " + optionsSyntax
-	deleteSyntax      = "DELETE table key [IFEXISTS | IFVERSION version] " + optionsSyntax
+	putSyntax         = "PUT table key value [" + conditionSyntax + "] [" + fieldConditionSyntax + "]... [TTL seconds] " + optionsSyntax
+	deleteSyntax      = "DELETE table key [IFEXISTS | IFVERSION version] [" + fieldConditionSyntax + "]... " + optionsSyntax
 	addSyntax         = "ADD table key delta [IFEXISTS] [MIN n] [MAX n] [SCOPE scope] ID request-id [SINCE position]"
 	transactionSyntax = "TXN " + optionsSyntax +
-		" (PUT ... | DELETE ... | ADD ... | CHECK table key (" + conditionSyntax + "))..."
-	getSyntax     = "GET table key " + consistencySyntax
+		" (PUT ... | DELETE ... | ADD ... | PATCH ... | CHECK table key (" + conditionSyntax + " | IF ...))..."
+	getSyntax     = "GET table key " + fieldsSyntax + " " + consistencySyntax
 	rangeSyntax   = "RANGE table start end [LIMIT n] [REVERSE] [WITHTTL] " + consistencySyntax
 	changesSyntax = "CHANGES (position | $) [CONSUMER name] [TABLE table] [LIMIT n] [BLOCK milliseconds]"
 	adminSyntax   = "ADMIN operation [json]"
 )
 
 var unknownCommand = commandSpecification{run: func(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
-	const names = "PUT, DELETE, ADD, TXN, GET, RANGE, SNAPSHOT, AWAIT, OUTCOME, CANCEL, POSITION, LOSSES and CHANGES"
+	const names = "PUT, PATCH, DELETE, ADD, TXN, GET, RANGE, SNAPSHOT, AWAIT, OUTCOME, CANCEL, POSITION, LOSSES and CHANGES"
 	return nil, fmt.Errorf("unknown command %.64q; the data commands are %s", d.arguments[0], names)
 }}
 
@@ -70,6 +70,7 @@ func findCommand(name []byte) *commandSpecification {
 func buildCommandTable() map[string]*commandSpecification {
 	table := map[string]*commandSpecification{
 		"PUT":      {syntax: putSyntax, minArguments: 3, parse: parseSingleWrite},
+		"PATCH":    {syntax: patchSyntax, minArguments: 3, parse: parseSingleWrite},
 		"DELETE":   {syntax: deleteSyntax, minArguments: 2, parse: parseSingleWrite},
 		"ADD":      {syntax: addSyntax, minArguments: 3, parse: parseSingleWrite},
 		"TXN":      {syntax: transactionSyntax, minArguments: 1, parse: parseTransaction},
@@ -87,7 +88,7 @@ func buildCommandTable() map[string]*commandSpecification {
 	for _, specification := range table {
 		specification.usesData = true
 	}
-	for _, name := range []string{"PUT", "DELETE", "ADD", "TXN", "CANCEL"} {
+	for _, name := range []string{"PUT", "PATCH", "DELETE", "ADD", "TXN", "CANCEL"} {
 		table[name].hasEffect = true
 	}
 	table[routerlink.CommandName] = &commandSpecification{allowsAnonymous: true, run: runRouter}

@@ -78,7 +78,7 @@ func acceptModifier(p *argumentParser, operation *api.Operation) bool {
 	case operands == api.CounterOperands && p.acceptOption("MAX"):
 		operation.Max = p.readInteger("MAX", math.MinInt64, math.MaxInt64)
 	default:
-		return false
+		return acceptFieldCondition(p, operation)
 	}
 	return true
 }
@@ -155,7 +155,7 @@ func parseGet(p *argumentParser, call *gateway.Call) {
 	request := &call.Request
 	request.Kind, request.Table, request.Key = api.KindGet, p.readBytes("table"), p.readBytes("key")
 	for accepted := true; accepted; {
-		accepted = acceptConsistency(p, request)
+		accepted = acceptConsistency(p, request) || acceptFields(p, request)
 	}
 }
 

@@ -39,7 +39,7 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 		return
 	}
 	response, protocol := &cmd.call.Response, cmd.protocol
-	cmd.connection.service.GetCodec().DecodeResponseInto(e.valueBuffer[:], response)
+	cmd.connection.service.DecodeResponse(e.valueBuffer[:], cmd.call.Request.Fields, response)
 	switch {
 	case !cmd.forwarded:
 		e.buffer = append(e.buffer, cmd.storage...)

@@ -13,7 +13,7 @@ import (
 )
 
 // A silent resend without an ID would add twice, or conflict with its own first attempt.
-var errMissingID = errors.New("a write with a condition or ADD needs an ID, because client libraries resend silently: " +
+var errMissingID = errors.New("a write with a condition, ADD or PATCH needs an ID, because client libraries resend silently: " +
 	"add ID <unique request ID>, such as a new UUID, at the end of the command or directly after TXN")
 
 // Input describes how a call has reached this process.
@@ -73,6 +73,9 @@ func (a Access) prepareRequest(request *api.Request, idText []byte) error {
 	if err := request.Validate(); err != nil {
 		return err
 	}
+	if err := a.checkDocumentSyntax(request); err != nil {
+		return err
+	}
 	request.User = a.identity.Name
 	request.Credential = a.identity.GetCredential()
 	if request.Kind == api.KindWrite {
@@ -92,7 +95,7 @@ func CheckOperations(operations []api.Operation, hasID bool) error {
 		case operation.GetOperands() == api.CounterOperands && operation.Min > operation.Max:
 			return fmt.Errorf("MIN %d exceeds MAX %d", operation.Min, operation.Max)
 		case !operation.WritesKey() && !operation.ReadsKey():
-			return errors.New("CHECK needs IFABSENT, IFEXISTS or IFVERSION")
+			return errors.New("CHECK needs IFABSENT, IFEXISTS or IFVERSION, or an IF")
 		case operation.ReadsKey() && !hasID:
 			return errMissingID
 		}

@@ -100,7 +100,7 @@ func (s *Service) ExecuteCall(ctx context.Context, call *gateway.Call) (api.Resp
 // SubmitSingleCall sets call.Done and submits the call, without any check. If ctx ends before the response, a write's
 // outcome is unknown and the request's byte slices may still be read.
 func (s *Service) SubmitSingleCall(ctx context.Context, call *gateway.Call) (waitForResponse func() api.Response) {
-	request, idText := &api.Request{Kind: call.Request.Kind}, call.IDText // The backend writes to call.Request.
+	request, idText := &api.Request{Kind: call.Request.Kind, Fields: call.Request.Fields}, call.IDText // The backend writes to call.Request.
 	result, isFromClient := make(chan api.Response, 1), call.Session != nil && !call.IsResubmission
 	call.Done = func(call *gateway.Call) {
 		if call.Ticket.IsCounted() {
@@ -116,7 +116,7 @@ func (s *Service) SubmitSingleCall(ctx context.Context, call *gateway.Call) (wai
 		response := api.Response{Kind: request.Kind}
 		select {
 		case response = <-result:
-			s.codec.DecodeResponse(&response)
+			s.DecodeResponse(nil, request.Fields, &response)
 		case <-ctx.Done():
 			s.abandonCall(call)
 			response.Error = newUnansweredError(request, idText, ctx.Err().Error())

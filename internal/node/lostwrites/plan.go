@@ -11,7 +11,7 @@ import (
 )
 
 // A key is newer than a lost write if its row or its tombstone has a later version, unless that version is the
-// resubmission of an earlier lost write, also of an earlier epoch. A put or a delete of a newer key skips the whole
+// resubmission of an earlier lost write, also of an earlier epoch. A put, patch or delete of a newer key skips the whole
 // transaction. An ADD applies to a newer counter, within its bounds, unless a newer put or delete has replaced it; that
 // counter stays newer. Every written key gets a guard: a condition that it is still as it was read, or for a newer
 // counter that nothing has replaced it since.
@@ -28,6 +28,8 @@ type keyUse struct {
 	table                 api.TableID
 	firstOffset           int
 	isWritten, isReplaced bool
+	// isPatched says that the new row follows from an earlier one, which nothing shows to be the same as in the lost write.
+	isPatched bool
 	// lostCounter is the value before the lost write's first ADD. It is nil without an ADD, or without its result.
 	lostCounter *int64
 }
@@ -60,6 +62,10 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 			}
 			results = results[1:]
 		}
+		if operation.ReplacesRow() {
+			hasKnownBase := plan.operations[use.firstOffset].Condition == api.IfVersion || (use.isReplaced && !use.isPatched)
+			use.isPatched = operation.Kind == api.OpPatch && !hasKnownBase
+		}
 		use.isWritten = use.isWritten || operation.WritesKey()
 		use.isReplaced = use.isReplaced || operation.ReplacesRow()
 	}
@@ -75,7 +81,7 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 }
 
 // translateVersion replaces an IFVERSION that names a lost write with the version of its resubmission, if the key has
-// that version. A counter that is newer, or whose sum has changed, does not have the value that the client has read.
+// that version. A counter that is newer, or whose sum has changed, and a patched row whose earlier value is unknown, may not have the value that the client has read.
 func (r *resubmitter) translateVersion(operation *api.Operation, table api.TableID) error {
 	version := operation.Version
 	if operation.Condition != api.IfVersion || version.Epoch != r.loss.Epoch || version.Index <= r.loss.AfterIndex {
@@ -128,7 +134,7 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	default:
 		first.Condition = api.IfTombstone
 	}
-	if !use.isReplaced && !use.hasLostCounter(&current) {
+	if use.isPatched || (!use.isReplaced && !use.hasLostCounter(&current)) {
 		plan.ChangedSumKeyHashes = append(plan.ChangedSumKeyHashes, hash)
 	}
 	first.Version = current.Version
@@ -180,6 +186,9 @@ func (u *keyUse) hasLostCounter(current *api.Response) bool {
 }
 
 func meetsCondition(operation *api.Operation, current *api.Response) bool {
+	if operation.ReadsDocument() && !current.Found {
+		return false
+	}
 	switch operation.Condition {
 	case api.Unconditional:
 		return true

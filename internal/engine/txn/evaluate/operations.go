@@ -19,11 +19,15 @@ func newWrite(operation *api.Operation, table api.TableID) logentry.Write {
 	return logentry.Write{Table: table, Key: operation.Key, Value: operation.Value, Delete: operation.Kind == api.OpDelete}
 }
 
-// completeWrite adds to the result of newWrite what depends on the time or on the current row, or returns why operation
-// fails. It also appends the operation's result for the client, if it has one.
+// completeWrite adds to the result of newWrite what depends on the time or on the current row, or returns why the
+// operation at offset fails. It also appends the operation's result for the client, if it has one.
 func (t *Transaction) completeWrite(
-	environment *Environment, operation *api.Operation, current *storedvalue.Value, write *logentry.Write,
+	environment *Environment, offset int, current *storedvalue.Value, write *logentry.Write,
 ) *logentry.Conflict {
+	operation := &t.operations[offset]
+	if operation.Kind == api.OpPatch {
+		write.Value, write.ExpiresAt = t.keys[offset].edit.output, current.ExpiresAt
+	}
 	if operation.TTLSeconds != 0 {
 		write.ExpiresAt = environment.UnixMillis + int64(operation.TTLSeconds)*1000
 	}

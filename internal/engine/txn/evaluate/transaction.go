@@ -5,17 +5,20 @@
 // caller may evaluate a transaction early, and again if a row turns out to be outdated. The result is always whole
 // rows, because replicas, the merge, the feed and backups apply entries without evaluating anything.
 //
-// A caller takes three steps:
+// A caller takes these steps:
 //
 //  1. Plan finds the distinct keys, says which part of each row is needed, and lays out the entry's writes.
 //  2. The caller reads each Key that has NeedsValue set.
-//  3. Evaluate, or EvaluateExpiry, completes the entry.
+//  3. If the transaction HasDocuments, ComputeEdits does the work that grows with the size of the rows. Any goroutine
+//     may call it early. The last call must succeed, on the rows that the next step reads.
+//  4. Evaluate, or EvaluateExpiry, completes the entry, in a time that depends only on the number of operations.
 package evaluate
 
 import (
 	"bytes"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/document"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
@@ -30,12 +33,17 @@ type Key struct {
 	firstUse int32
 	// isWritten says that an earlier operation of the transaction writes this key.
 	isWritten bool
+	// readsDocument says that the operation needs edit, which is nil until ComputeEdits has reached it.
+	readsDocument bool
+	edit          *edit
 
 	// The remaining fields are used only in the element at firstUse.
 
 	// writeCount is one more than the key's offset in the entry's Writes; 0 if it is not written.
 	writeCount int32
 	readPart   api.RowPart
+	// hasDocument says that some operation on this key has readsDocument.
+	hasDocument bool
 	// NeedsValue says that the caller has yet to read Value, with the options of GetReadOptions.
 	NeedsValue bool
 	// Value is the row before the transaction.
@@ -46,6 +54,9 @@ type Key struct {
 
 // GetReadOptions returns the options that omit what no operation needs of the row.
 func (k *Key) GetReadOptions() storedvalue.ReadOptions {
+	if k.hasDocument {
+		return storedvalue.ReadOptions{MaxValueBytes: maxPrefetchedDocumentBytes}
+	}
 	return storedvalue.ReadOptions{VersionOnly: k.readPart < api.RowCounter, CounterOnly: k.readPart < api.RowValue}
 }
 
@@ -73,7 +84,8 @@ type Transaction struct {
 	keys       []Key
 	entry      *logentry.Entry
 	// isStatic says that no operation depends on a row or on the time, so that Plan has completed the writes.
-	isStatic bool
+	isStatic     bool
+	hasDocuments bool
 }
 
 // Plan returns the transaction of operations. keys has one element for each of them. Plan appends to entry.Writes,
@@ -87,6 +99,9 @@ func Plan(operations []api.Operation, keys []Key, entry *logentry.Entry) Transac
 		keys[i].NeedsValue = first == &keys[i] && first.Table != 0 && operation.ReadsKey()
 		keys[i].isWritten = first.writeCount != 0
 		first.readPart = max(first.readPart, operation.GetReadPart())
+		if operation.ReadsDocument() {
+			first.hasDocument, t.hasDocuments = true, true
+		}
 		if !operation.WritesKey() {
 			continue
 		}
@@ -95,6 +110,9 @@ func Plan(operations []api.Operation, keys []Key, entry *logentry.Entry) Transac
 			first.writeCount = int32(len(entry.Writes))
 		}
 		*t.getWrite(i) = newWrite(operation, first.Table)
+	}
+	if t.hasDocuments {
+		t.planDocuments()
 	}
 	return t
 }
@@ -140,8 +158,9 @@ func (t *Transaction) getWrite(offset int) *logentry.Write {
 func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict *logentry.Conflict) {
 	if !t.isStatic {
 		t.entry.Results = t.entry.Results[:0]
+		work := document.Work{Limit: MaxWork}
 		for i := range t.operations {
-			if conflict := t.evaluateOperation(environment, i); conflict != nil {
+			if conflict := t.evaluateOperation(environment, i, &work); conflict != nil {
 				conflict.Operation = i + 1
 				return ttlCount, conflict
 			}
@@ -150,19 +169,28 @@ func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict
 			}
 		}
 	}
+	if t.hasDocuments {
+		if conflict := t.checkWrittenBytes(); conflict != nil {
+			return ttlCount, conflict
+		}
+	}
 	t.markReplacedCounters(environment.Catalog)
 	return ttlCount, nil
 }
 
 // evaluateOperation adds the result of the operation at offset to the entry, or returns why it fails.
-func (t *Transaction) evaluateOperation(environment *Environment, offset int) *logentry.Conflict {
+func (t *Transaction) evaluateOperation(environment *Environment, offset int, work *document.Work) *logentry.Conflict {
 	operation, first := &t.operations[offset], t.getFirstKey(offset)
 	current := t.readRow(environment, offset)
-	if conflict := checkCondition(operation, &current, first.Tombstone); conflict != nil || !operation.WritesKey() {
+	conflict := checkCondition(operation, &current, first.Tombstone)
+	if key := &t.keys[offset]; conflict == nil && key.readsDocument {
+		conflict = key.edit.findConflict(environment, work)
+	}
+	if conflict != nil || !operation.WritesKey() {
 		return conflict
 	}
 	write := newWrite(operation, first.Table)
-	if conflict := t.completeWrite(environment, operation, &current, &write); conflict != nil {
+	if conflict := t.completeWrite(environment, offset, &current, &write); conflict != nil {
 		return conflict
 	}
 	*t.getWrite(offset) = write

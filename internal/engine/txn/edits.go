@@ -1,0 +1,251 @@
+package txn
+
+import (
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// A write that reads rows as documents has edits (evaluate/documents.go), which take far longer than the rest of its
+// sequencing. They are computed in up to three stages, each of which keeps the results whose rows are unchanged:
+//
+//  1. The goroutine that reads the rows computes the edits speculatively, up to evaluate.MaxSmallWork.
+//  2. The sequencer compares their rows with the overlay, and repeats the outdated edits itself, up to the same limit.
+//     A hot row of a usual size therefore costs no round trip to a worker, and no attempt fails.
+//  3. A larger edit takes a reservation, and a worker reads and computes the rest. Until that write is sequenced, later
+//     writes of its documents wait, so that they cannot outdate its edits forever.
+//
+// A request waits only for reservations that were taken before its own, so no wait is circular. Its reply depends only on
+// the rows at its position in the log, as always. See journal/documents.md.
+
+const (
+	// maxEditJobs bounds the workers of stage 3, and the memory of their results, which is evaluate.MaxWork for each.
+	maxEditJobs = 8
+	// workPerOperation takes about as long as the sequencing of one operation.
+	workPerOperation = 512
+)
+
+// reservations orders the writes that need stage 3, and those that wait for them.
+type reservations struct {
+	// last maps the hash of a key to its latest reservation.
+	last map[uint64]*reservation
+	// jobCount reservations have hasJob, and awaitingJob lists those that will.
+	jobCount    int
+	awaitingJob deque.Deque[*reservation]
+	// hasWoken says that a request has become ready, perhaps in a stream that this pass has already visited.
+	hasWoken bool
+}
+
+// reservation belongs to a request that has had to wait. It reserves nothing before hashes is set.
+type reservation struct {
+	set *reservations
+	// request is nil once it is sequenced or discarded.
+	request *prefetchedRequest
+	hashes  []uint64
+	// blockerCount reservations have this one among their waiters.
+	blockerCount int
+	waiters      []*reservation
+	hasJob       bool
+}
+
+// speculateEdits is stage 1. It runs outside the state machine, once the rows of r are read.
+func speculateEdits(codec *storedvalue.Codec, r *prefetchedRequest) {
+	if r.transaction.HasDocuments() {
+		r.transaction.ComputeEdits(codec, prefetchedRows{}, evaluate.MaxSmallWork)
+	}
+}
+
+// prefetchedRows is the evaluate.RowSource of stage 1.
+type prefetchedRows struct{}
+
+// GetRow implements evaluate.RowSource.
+func (prefetchedRows) GetRow(_ int, key *evaluate.Key, _ int) storedvalue.Value { return key.Value }
+
+// currentRows is the evaluate.RowSource of stage 2. It changes no key and adds no dependency, because the request may yet
+// wait, and a write that it has seen may abort meanwhile.
+type currentRows struct {
+	overlay *overlay
+	request *prefetchedRequest
+}
+
+// GetRow implements evaluate.RowSource.
+func (c *currentRows) GetRow(offset int, key *evaluate.Key, _ int) storedvalue.Value {
+	if value, isFound := c.findInOverlay(offset); isFound {
+		return value
+	}
+	return key.Value
+}
+
+func (c *currentRows) findInOverlay(offset int) (value storedvalue.Value, isFound bool) {
+	key := &c.request.keys[offset]
+	link := c.overlay.find(key.Hash, key.Table, c.request.Operations[offset].Key, nil)
+	if link == nil {
+		return value, false
+	}
+	return evaluate.NewValue(link.write, link.owner.Version), true
+}
+
+// jobRows is the evaluate.RowSource of stage 3. It reads the rows that the prefetch has left out.
+type jobRows struct {
+	store     storage.Store
+	request   *prefetchedRequest
+	isSpilled bool
+	// overlaid holds, by offset, the rows that the overlay had when the job started.
+	overlaid map[int]storedvalue.Value
+	err      error
+}
+
+// GetRow implements evaluate.RowSource.
+func (j *jobRows) GetRow(offset int, key *evaluate.Key, maxBytes int) storedvalue.Value {
+	if value, isFound := j.overlaid[offset]; isFound {
+		return value
+	}
+	if omittedBytes := key.Value.OmittedBytes; omittedBytes > 0 && omittedBytes <= maxBytes && j.err == nil {
+		options := storedvalue.ReadOptions{MaxValueBytes: maxBytes, Spilled: j.isSpilled}
+		key.Value, j.err = j.store.Get(key.Table, j.request.Operations[offset].Key, options)
+	}
+	return key.Value
+}
+
+// completeEdits reports whether r can be evaluated now. Otherwise r is in stateEditing, and is sequenced again later.
+func (s *Sequencer) completeEdits(r *prefetchedRequest) (isComplete bool) {
+	set := &s.reservations
+	if r.reservation == nil && len(set.last) > 0 && set.waitForWrittenKeys(r) {
+		return false
+	}
+	if !r.transaction.HasDocuments() {
+		return true
+	}
+	s.currentRows = currentRows{&s.overlay, r}
+	spentWork, isComplete := r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxSmallWork)
+	s.editWork += spentWork
+	if isComplete {
+		if spentWork > 0 {
+			s.host.CountEvent("edit_repeated")
+		}
+		return true
+	}
+	r.startWait()
+	if set.reserveDocuments(r) && set.takeJob(r.reservation) {
+		s.startEditJob(r)
+	}
+	return false
+}
+
+func (r *prefetchedRequest) startWait() { r.state, r.isFirstInSession = stateEditing, true }
+
+func (s *Sequencer) startEditJob(r *prefetchedRequest) {
+	s.host.CountEvent("edit_job_started")
+	rows := &jobRows{
+		store: s.store, request: r, isSpilled: s.getStoredIndex() > s.appliedIndex, overlaid: map[int]storedvalue.Value{},
+	}
+	for i := range r.keys {
+		if !r.transaction.IsDocumentKey(i) {
+			continue
+		}
+		if value, isFound := s.currentRows.findInOverlay(i); isFound {
+			rows.overlaid[i] = value
+		}
+	}
+	codec := s.codec
+	r.batch.workerWaitCount++
+	host.RunChecked(s.host, host.QueueRead, "read a document", func() error {
+		r.transaction.ComputeEdits(codec, rows, evaluate.MaxWork)
+		return rows.err
+	}, r.leaveJob)
+}
+
+func (set *reservations) getReservation(r *prefetchedRequest) *reservation {
+	if r.reservation == nil {
+		r.reservation = &reservation{set: set, request: r}
+	}
+	return r.reservation
+}
+
+// waitForWrittenKeys reports whether r waits for the reservations of the keys that it writes. It does so only once, and
+// all waiters of one reservation continue together, so no queue outlasts the large edits.
+func (set *reservations) waitForWrittenKeys(r *prefetchedRequest) (isWaiting bool) {
+	for i := range r.pending.links {
+		if blocker := set.last[r.pending.links[i].hash]; blocker != nil {
+			set.getReservation(r).waitFor(blocker)
+			r.startWait()
+		}
+	}
+	return r.reservation != nil
+}
+
+// reserveDocuments reports whether the earlier reservations of the documents of r have ended.
+func (set *reservations) reserveDocuments(r *prefetchedRequest) (isFirst bool) {
+	own := set.getReservation(r)
+	if own.hashes != nil {
+		return true
+	}
+	if set.last == nil {
+		set.last = map[uint64]*reservation{}
+	}
+	for i := range r.keys {
+		hash := r.keys[i].Hash
+		if !r.transaction.IsDocumentKey(i) || set.last[hash] == own {
+			continue
+		}
+		if blocker := set.last[hash]; blocker != nil {
+			own.waitFor(blocker)
+		}
+		set.last[hash] = own
+		own.hashes = append(own.hashes, hash)
+	}
+	return own.blockerCount == 0
+}
+
+func (r *reservation) waitFor(blocker *reservation) {
+	blocker.waiters = append(blocker.waiters, r)
+	r.blockerCount++
+}
+
+// takeJob reports whether own may start a job. Otherwise it is woken once it may.
+func (set *reservations) takeJob(own *reservation) bool {
+	if !own.hasJob && set.jobCount < maxEditJobs {
+		own.hasJob = true
+		set.jobCount++
+	}
+	if !own.hasJob {
+		set.awaitingJob.PushBack(own)
+	}
+	return own.hasJob
+}
+
+// releaseReservation follows the sequencing or the discarding of r.
+func (r *prefetchedRequest) releaseReservation() {
+	own := r.reservation
+	if own == nil {
+		return
+	}
+	set := own.set
+	r.reservation, own.request = nil, nil
+	for _, hash := range own.hashes {
+		deleteIfNewest(set.last, hash, own)
+	}
+	for _, waiter := range own.waiters {
+		if waiter.blockerCount--; waiter.blockerCount == 0 {
+			waiter.wake()
+		}
+	}
+	if own.hasJob {
+		set.jobCount--
+	}
+	for set.jobCount < maxEditJobs && set.awaitingJob.Len() > 0 {
+		if next := set.awaitingJob.PopFront(); next.request != nil && set.takeJob(next) {
+			next.wake()
+		}
+	}
+}
+
+func (r *reservation) wake() {
+	if r.request != nil {
+		r.request.finishReading()
+		r.set.hasWoken = true
+	}
+}

@@ -1,0 +1,278 @@
+package evaluate
+
+import (
+	"bytes"
+	"errors"
+	"strconv"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/document"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+)
+
+// An operation that reads its row as a document takes a time that grows with the row: it decompresses, parses, edits and
+// compresses. That part is an edit: a pure function of the operation and of the row's stored form, and of no version,
+// clock or other row. So an edit that was computed early stays valid exactly while the row has the same bytes, and a
+// transaction whose hot counter has changed keeps the edits of its other rows.
+
+// The unit of these limits is that of document.Work.
+const (
+	// MaxWork limits one transaction, to about 16 MiB of rows. Beyond it, the transaction is a conflict.
+	MaxWork = 64 << 20
+	// MaxSmallWork takes about 100 µs, and suffices for a patch of a row of 12 KiB.
+	MaxSmallWork = 64 << 10
+	// rowWorkFactor accounts for decompressing and validating a row, and operandWorkFactor for parsing a request's text.
+	rowWorkFactor, operandWorkFactor = 2, 4
+	// maxPrefetchedDocumentBytes bounds the memory that a waiting request holds for each key. ComputeEdits has a larger row
+	// read when it needs it.
+	maxPrefetchedDocumentBytes = 16 << 10
+)
+
+// edit is the immutable result of one operation on one row.
+type edit struct {
+	// isFound and input are the row's, which has omittedBytes only in an edit that exceeds MaxWork.
+	isFound      bool
+	input        []byte
+	omittedBytes int
+	// output is the stored form of a patched row.
+	output []byte
+	// timeConditions are left to Evaluate, because they must hold at the transaction's position in the log.
+	timeConditions []timeCondition
+	conflict       *logentry.Conflict
+	work           int
+}
+
+type timeCondition struct {
+	// number counts the operation's field conditions from 1.
+	number     int
+	field      document.Instant
+	comparison api.Comparison
+}
+
+// RowSource gives ComputeEdits the rows before the transaction.
+type RowSource interface {
+	// GetRow returns the row of key, whose first operation is at offset. It may leave out a value of over maxBytes, or
+	// one that would have to be read, as storedvalue.ReadOptions does.
+	GetRow(offset int, key *Key, maxBytes int) storedvalue.Value
+}
+
+// planDocuments marks the operations that need an edit. An ADD needs one if it shares its key with another, because the
+// key is then not read as a counter.
+func (t *Transaction) planDocuments() {
+	for i := range t.operations {
+		t.keys[i].readsDocument = t.operations[i].ReadsDocument() ||
+			(t.operations[i].Kind == api.OpAdd && t.getFirstKey(i).hasDocument)
+	}
+}
+
+// HasDocuments reports whether Evaluate needs ComputeEdits.
+func (t *Transaction) HasDocuments() bool { return t.hasDocuments }
+
+// IsDocumentKey reports whether the operation at offset is the first on a key that some operation reads as a document.
+func (t *Transaction) IsDocumentKey(offset int) bool { return t.keys[offset].hasDocument }
+
+// WithKeys returns a transaction for ComputeEdits alone, whose results go to keys, a copy of those of t.
+func (t *Transaction) WithKeys(keys []Key) Transaction {
+	return Transaction{operations: t.operations, keys: keys, hasDocuments: t.hasDocuments}
+}
+
+// DropDocuments frees the rows and the edits, after the last evaluation.
+func (t *Transaction) DropDocuments() {
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		t.keys[i].edit, t.keys[i].Value.Data = nil, nil
+	}
+}
+
+// ComputeEdits computes the edits that are missing or belong to other rows, unless that would take more than
+// workLimit, or a row that rows leaves out. With MaxWork and rows within maxBytes, it always completes.
+func (t *Transaction) ComputeEdits(codec *storedvalue.Codec, rows RowSource, workLimit int) (spentWork int, isComplete bool) {
+	// current has the row of each document key at its firstUse, after the operations so far.
+	var array [4]storedvalue.Value
+	current := append(array[:0], make([]storedvalue.Value, len(t.operations))...)
+	// totalWork is what Evaluate will count, which includes the edits that are reused.
+	totalWork := 0
+	for i := 0; i < len(t.operations) && totalWork <= MaxWork; i++ {
+		operation, key, row := &t.operations[i], &t.keys[i], &current[t.keys[i].firstUse]
+		if !t.getFirstKey(i).hasDocument {
+			continue
+		}
+		remainingWork := MaxWork - totalWork
+		if key.readsDocument {
+			if !key.isWritten {
+				*row = rows.GetRow(int(key.firstUse), t.getFirstKey(i), remainingWork/rowWorkFactor+1)
+			}
+			if !key.edit.isValid(row, remainingWork) {
+				work := document.Work{Limit: min(workLimit-spentWork, remainingWork)}
+				computed := computeEdit(codec, operation, row, &work)
+				spentWork += min(work.Spent, work.Limit)
+				if computed.work <= remainingWork && (work.Spent > work.Limit || row.OmittedBytes > 0) {
+					return spentWork, false
+				}
+				key.edit = computed
+			}
+			totalWork += key.edit.work
+			if key.edit.conflict != nil {
+				break // Evaluate ends here at the latest.
+			}
+		}
+		if !advanceRow(row, operation, key.edit) {
+			break
+		}
+	}
+	return spentWork, true
+}
+
+// advanceRow applies operation to the value of row, as far as an edit depends on it. It returns false if the operation fails.
+func advanceRow(row *storedvalue.Value, operation *api.Operation, result *edit) (isApplied bool) {
+	switch operation.Kind {
+	case api.OpPut:
+		*row = storedvalue.Value{Found: true, Data: operation.Value}
+	case api.OpPatch:
+		*row = storedvalue.Value{Found: true, Data: result.output}
+	case api.OpDelete:
+		*row = storedvalue.Value{}
+	case api.OpAdd:
+		sum, conflict := addToCounter(operation, row)
+		if conflict != nil {
+			return false
+		}
+		*row = storedvalue.Value{Found: true, Data: strconv.AppendInt(nil, sum, 10)}
+	default:
+	}
+	return true
+}
+
+// isValid reports whether e, which may be nil, is the result for row. An edit that has exceeded a limit remains one only
+// while it exceeds remainingWork.
+func (e *edit) isValid(row *storedvalue.Value, remainingWork int) bool {
+	return e != nil && e.isFound == row.Found && e.omittedBytes == row.OmittedBytes && bytes.Equal(e.input, row.Data) &&
+		(e.conflict != conflictWorkLimit || e.work > remainingWork)
+}
+
+var conflictWorkLimit = newConflict(api.ConflictInvalidResult,
+	"the transaction's patches and IF conditions exceed the limit of %d MiB of parsed and copied text; split the transaction or the patch",
+	MaxWork>>20)
+
+// computeEdit stops once work is used up, and the edit then has conflictWorkLimit.
+func computeEdit(codec *storedvalue.Codec, operation *api.Operation, row *storedvalue.Value, work *document.Work) *edit {
+	result := &edit{isFound: row.Found, input: row.Data, omittedBytes: row.OmittedBytes}
+	err := result.applyOperation(codec, operation, work)
+	result.work = work.Spent
+	if failure, ok := errors.AsType[*document.Failure](err); ok {
+		result.conflict = newConflict(failure.Reason, "%s", failure.Cause)
+	} else if errors.Is(err, document.ErrWorkLimit) {
+		result.conflict = conflictWorkLimit
+	} else if err != nil {
+		// Front ends reject these, but the leader does not trust a router.
+		result.conflict = newConflict(api.ConflictInvalidResult, "the patch or an IF condition is malformed")
+	}
+	return result
+}
+
+var (
+	errAbsent        = &document.Failure{Reason: api.ConflictAbsent, Cause: "expected a document, but the key is absent"}
+	errByteOrderMark = &document.Failure{Reason: api.ConflictNotJSON, Cause: "the current value starts with a byte order mark, which JSON does not allow"}
+	errNotJSON       = &document.Failure{
+		Reason: api.ConflictNotJSON,
+		Cause:  "the current value is not JSON, repeats a member name, or is nested more than " + strconv.Itoa(document.MaxDepth) + " deep",
+	}
+)
+
+// applyOperation sets output and timeConditions.
+func (e *edit) applyOperation(codec *storedvalue.Codec, operation *api.Operation, work *document.Work) error {
+	operandBytes := operation.CountConditionBytes()
+	if operation.Kind == api.OpPatch {
+		operandBytes += len(operation.Value)
+	}
+	err := work.Spend(rowWorkFactor*(e.omittedBytes+storedvalue.GetSize(e.input)) + operandWorkFactor*operandBytes)
+	if err != nil || e.omittedBytes > 0 {
+		return document.ErrWorkLimit
+	}
+	if operation.Kind == api.OpAdd {
+		return nil // Its edit only has the whole row read.
+	}
+	if !e.isFound {
+		return errAbsent
+	}
+	oldText, decodeErr := codec.Decode(e.input)
+	oldDocument, err := document.Parse(oldText)
+	if bytes.HasPrefix(oldText, []byte("\ufeff")) {
+		return errByteOrderMark
+	}
+	if decodeErr != nil || err != nil {
+		return errNotJSON
+	}
+	if err := e.checkFields(operation.FieldConditions, oldDocument, work); err != nil || operation.Kind != api.OpPatch {
+		return err
+	}
+	patch, err := document.ParsePatch(operation.Value)
+	if err != nil {
+		return err
+	}
+	newText, err := patch.Apply(oldText, work)
+	if err == nil {
+		e.output = codec.EncodeLike(operation.Table, newText, e.input)
+	}
+	return err
+}
+
+func (e *edit) checkFields(conditions []api.FieldCondition, row document.Value, work *document.Work) error {
+	for i := range conditions {
+		condition, err := document.ParseCondition(&conditions[i])
+		if err != nil {
+			return err
+		}
+		if err := work.Spend(len(row)); err != nil {
+			return err
+		}
+		field, _ := row.Lookup(condition.Pointer)
+		if condition.Operand == nil {
+			e.timeConditions = append(e.timeConditions, timeCondition{i + 1, field.ParseInstant(), condition.Comparison})
+		} else if !condition.Matches(field) {
+			return &document.Failure{Reason: api.ConflictField, Cause: describeFalseCondition(i + 1)}
+		}
+	}
+	return nil
+}
+
+// describeFalseCondition names no pointer or value, because a conflict is logged and outlives the row.
+func describeFalseCondition(number int) string {
+	return "IF condition " + strconv.Itoa(number) + " of the operation is false"
+}
+
+// findConflict returns a conflict that the caller may change, or nil. It adds the edit to work.
+func (e *edit) findConflict(environment *Environment, work *document.Work) *logentry.Conflict {
+	if work.Spend(e.work) != nil {
+		return new(*conflictWorkLimit)
+	}
+	for _, condition := range e.timeConditions {
+		if !condition.field.Matches(condition.comparison, environment.UnixMillis) {
+			return newConflict(api.ConflictField, "%s", describeFalseCondition(condition.number))
+		}
+	}
+	if e.conflict != nil {
+		return new(*e.conflict)
+	}
+	return nil
+}
+
+// checkWrittenBytes keeps the entry of a transaction with patches within the limit of one with puts. The last patch fails.
+func (t *Transaction) checkWrittenBytes() *logentry.Conflict {
+	totalBytes := 0
+	for i := range t.entry.Writes {
+		totalBytes += len(t.entry.Writes[i].Key) + storedvalue.GetSize(t.entry.Writes[i].Value)
+	}
+	if mark := &t.operations[len(t.operations)-1]; api.IsResubmissionMark(mark) {
+		totalBytes -= len(mark.Key) + storedvalue.GetSize(mark.Value)
+	}
+	for i := len(t.operations) - 1; i >= 0 && totalBytes > api.MaxTransactionBytes; i-- {
+		if t.operations[i].Kind == api.OpPatch {
+			conflict := newConflict(api.ConflictInvalidResult,
+				"the transaction's rows would have %d bytes, which exceeds the limit of %d", totalBytes, api.MaxTransactionBytes)
+			conflict.Operation = i + 1
+			return conflict
+		}
+	}
+	return nil
+}
