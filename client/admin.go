@@ -189,6 +189,20 @@ func (c *Client) RemoveNode(ctx context.Context, name string, confirm ...Confirm
 	return runAdminChange[CatalogChange](ctx, c, api.AdminNodeRemove, change)
 }
 
+// PromoteNode starts making a read replica a voting node. Its Membership in Status.Nodes is "joining" until rules
+// count it.
+func (c *Client) PromoteNode(ctx context.Context, name string, confirm ...Confirmation) (CatalogChange, error) {
+	change := api.NodeChange{Name: name, Confirm: slices.Contains(confirm, Confirmed)}
+	return runAdminChange[CatalogChange](ctx, c, api.AdminNodePromote, change)
+}
+
+// DemoteNode starts making a voting data node a read replica. Its Role in Status.Nodes changes once no grant or fence
+// needs it.
+func (c *Client) DemoteNode(ctx context.Context, name string, confirm ...Confirmation) (CatalogChange, error) {
+	change := api.NodeChange{Name: name, Confirm: slices.Contains(confirm, Confirmed)}
+	return runAdminChange[CatalogChange](ctx, c, api.AdminNodeDemote, change)
+}
+
 // PreviewLoss returns what DeclareLost would give up, and changes nothing.
 func (c *Client) PreviewLoss(ctx context.Context, name string) (LossDeclaration, error) {
 	c.selectNode(ctx)

@@ -20,7 +20,7 @@ func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (res
 	search.ListMembers = func(ctx context.Context) (members []string) {
 		status, _ := c.GetStatus(ctx) // Without the members, the search does not claim that no node has the cursor.
 		for _, node := range status.Nodes {
-			if node.Role == "data" {
+			if node.Role != "witness" {
 				members = append(members, node.ClientAddress)
 			}
 		}

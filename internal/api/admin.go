@@ -25,6 +25,8 @@ const (
 	AdminConsumerDrop = "consumer.drop"     // NameArgument -> CatalogChange
 	AdminNodeAdd      = "node.add"          // NodeAddition -> CatalogChange
 	AdminNodeRemove   = "node.remove"       // NodeChange -> CatalogChange
+	AdminNodePromote  = "node.promote"      // NodeChange -> CatalogChange
+	AdminNodeDemote   = "node.demote"       // NodeChange -> CatalogChange
 	AdminDeclareLost  = "node.declare-lost" // DeclareLostArgument -> LossDeclaration
 	AdminSwitchover   = "switchover"        // NodeChange -> Leadership
 	AdminBackupBegin  = "backup.begin"      // backup.BeginRequest -> backup.Description
@@ -153,6 +155,7 @@ type NodeDefinition struct {
 	Name          string `json:"name"`
 	Group         string `json:"group"`
 	Witness       bool   `json:"witness"`
+	ReadReplica   bool   `json:"read_replica,omitempty"`
 	PeerAddress   string `json:"peer_address"`
 	ClientAddress string `json:"client_address"`
 	HTTPAddress   string `json:"http_address"`

@@ -45,7 +45,7 @@ type ClusterStatus struct {
 type NodeStatus struct {
 	ReplicaStatus
 	Group string `json:"group"`
-	// Role is data or witness.
+	// Role is data, read_replica or witness.
 	Role string `json:"role"`
 	// Version is the node's release when it last exchanged a handshake with AnsweredBy, or empty if it never has.
 	Version string `json:"version"`

@@ -20,11 +20,12 @@ type DevDirectoryFlag struct {
 
 // LocalClusterFlags configures a cluster on this machine.
 type LocalClusterFlags struct {
-	Groups    string        `placeholder:"a=3,b=3,c=3" help:"Groups and their numbers of data nodes. An existing directory keeps its own."`
-	NoWitness bool          `help:"Omit the witness w1."`
-	GroupRTT  time.Duration `name:"group-rtt" default:"0ms" help:"Round-trip time to add between groups."`
-	Routers   int           `default:"${routers=0}" help:"Number of routers to run, named r1, r2 and so on."`
-	Set       settingList   `placeholder:"KEY=VALUE" help:"Override keys of the configuration's [tuning] table."`
+	Groups       string        `placeholder:"a=3,b=3,c=3" help:"Groups and their numbers of data nodes. An existing directory keeps its own."`
+	ReadReplicas string        `placeholder:"dr=2" help:"Groups and their numbers of read replicas. An existing directory keeps its own."`
+	NoWitness    bool          `help:"Omit the witness w1."`
+	GroupRTT     time.Duration `name:"group-rtt" default:"0ms" help:"Round-trip time to add between groups."`
+	Routers      int           `default:"${routers=0}" help:"Number of routers to run, named r1, r2 and so on."`
+	Set          settingList   `placeholder:"KEY=VALUE" help:"Override keys of the configuration's [tuning] table."`
 }
 
 // StartCluster completes options with the flags and this executable.
@@ -35,6 +36,7 @@ func (f *LocalClusterFlags) StartCluster(
 		return nil, err
 	}
 	options.Groups = f.Groups
+	options.ReadReplicas = f.ReadReplicas
 	options.NoWitness = f.NoWitness
 	options.GroupRoundTrip = f.GroupRTT
 	options.Settings = f.Set

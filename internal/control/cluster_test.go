@@ -30,7 +30,7 @@ const (
 func newTestState(t testing.TB, names string) *metadata.State {
 	var members []metadata.Member
 	for name := range strings.FieldsSeq(names) {
-		members = append(members, metadata.Member{Name: name, Group: name[:1], Role: metadata.NewRole(name[0] == 'w')})
+		members = append(members, metadata.Member{Name: name, Group: name[:1], Role: metadata.NewRole(name[0] == 'w', false)})
 	}
 	state, err := metadata.NewState("test", members, []metadata.Table{{Name: "bookings"}, {Name: "events"}}, nil)
 	require.NoError(t, err)

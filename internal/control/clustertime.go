@@ -135,7 +135,7 @@ type clusterClock struct {
 // so an answer that proves nothing new makes none.
 func (c *clusterClock) updateClusterTime(samples *clockSamples, confirmedAt host.Time) {
 	own := clockSample{sentAt: c.now, receivedAt: c.now, unixMicros: c.host.WallTime().UnixMicro()}
-	peers, isAlone := c.members.Without(c.self), c.quorum.Count() == 1 && c.membership.HasOneMember()
+	peers, isAlone := c.members.Without(c.self)&^c.readReplicas, c.quorum.Count() == 1 && c.membership.HasOneMember()
 	if isAlone {
 		samples.addSample(c.self, c.anchor.carryForward(own))
 		peers = api.NodeSet(0).With(c.self)

@@ -151,7 +151,7 @@ func TestMembersAreReplacedOneAtATime(t *testing.T) {
 		removed, added := c.getNode(names[0]), names[1]
 		require.NoError(t, c.proposeCommand("a1", metadata.Command{RemoveMember: removed.name}))
 		require.NoError(t, c.proposeCommand("a1", metadata.Command{
-			AddMember: &metadata.Member{Name: added, Group: added[:1], Role: metadata.NewRole(added[0] == 'w')},
+			AddMember: &metadata.Member{Name: added, Group: added[:1], Role: metadata.NewRole(added[0] == 'w', false)},
 		}))
 		require.ErrorContains(t, c.proposeCommand("a1", metadata.Command{RemoveMember: "b2"}), "still being added")
 		require.ErrorIs(t, removed.failure, ErrRemoved)

@@ -41,9 +41,9 @@ type localNode struct {
 	// diskCheck sets incarnation, which is 0 in phaseJoining, and run, which is 0 before phaseAnnouncing. Neither changes
 	// afterwards.
 	incarnation, run uint64
-	// diskCheck sets membership, which is at least as recent as latest.State. members and quorum are derived from it.
-	membership      metadata.Membership
-	members, quorum api.NodeSet
+	// diskCheck sets membership, which is at least as recent as latest.State. The sets are derived from it.
+	membership                    metadata.Membership
+	members, quorum, readReplicas api.NodeSet
 
 	// raftGroup sets latest, the applied state, and durable, the state on disk, which is never ahead of latest. Their
 	// State is nil until a new incarnation receives its first snapshot.
@@ -109,6 +109,7 @@ func (n *localNode) setMembership(membership metadata.Membership) {
 	n.membership = membership
 	n.quorum = membership.GetQuorumMembers()
 	n.members = metadata.SelectMembers(membership.Members, func(*metadata.Member) bool { return true })
+	n.readReplicas = membership.GetReadReplicas()
 	if n.config.OnMembership != nil {
 		n.config.OnMembership(membership)
 	}

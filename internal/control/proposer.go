@@ -171,7 +171,7 @@ func (p *proposer) checkStateSize(command *metadata.Command) error {
 // user on any node at once. It waits briefly for a silent member, and longer for this node and the leader.
 func (p *proposer) awaitPublication(c *pendingCommand) bool {
 	p.publishedVersions[p.self] = p.view.State.Version
-	awaited := p.quorum & metadata.SelectMembers(p.membership.Members, func(m *metadata.Member) bool {
+	awaited := (p.quorum | p.readReplicas) & metadata.SelectMembers(p.membership.Members, func(m *metadata.Member) bool {
 		return p.publishedVersions[m.ID] < c.version
 	})
 	timeout := p.options.Grace

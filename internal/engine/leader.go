@@ -94,7 +94,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	l := &leader{engine: e, inheritance: inheritance, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
 	l.droppedWrites = dropped
 	l.diskSpaceAt = now
-	l.replicas = replicastate.NewTracker(now, state.GetLogRecipients())
+	l.replicas = replicastate.NewTracker(now, state.GetVotingReplicas())
 	l.replicas.SetSuspects(e.listSuspects())
 	l.monitor = monitor.New(config.Options.Monitor, now, l.replicas)
 	l.monitor.Inherited = e.view.Hold

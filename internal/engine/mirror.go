@@ -70,7 +70,7 @@ type streamMirror struct {
 // setState prefers the leader's group, which is nearest, and avoids a node that is about to be removed.
 func (m *mirrorSelector) setState(state *metadata.State) {
 	m.colocated = state.GetColocatedNodes(state.Leader)
-	if m.hasOtherMachine = m.colocated != state.GetVotingReplicas(); !m.hasOtherMachine {
+	if m.hasOtherMachine = state.GetVotingReplicas()&^m.colocated != 0; !m.hasOtherMachine {
 		m.colocated = api.NodeSet(0).With(state.Leader)
 	}
 	getRank := func(node api.NodeID) int {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// After ageRetryDelay plus two round trips without an answer, every data node is asked.
+	// After ageRetryDelay plus two round trips without an answer, all of Engine.getPeers are asked.
 	ageRetryDelay = 5 * time.Millisecond
 	// After ageTimeout, the read goes to the leader.
 	ageTimeout = 250 * time.Millisecond
@@ -37,8 +37,15 @@ type staleRead struct {
 	arrivedAt host.Time
 }
 
-// getPeers returns the nodes that can tell the age of this node's state.
-func (e *Engine) getPeers() api.NodeSet { return e.view.State.GetVotingReplicas().Without(e.view.Self) }
+// getPeers returns the nodes that are asked for the age of this node's state. A read replica asks its group, so its reads
+// cost the voters nothing and cross no long link, and its source, which is never behind it.
+func (e *Engine) getPeers() api.NodeSet {
+	peers := selectNeighbors(&e.view)
+	if e.follower != nil && e.view.IsReadReplica() {
+		peers = peers.With(e.follower.GetSource())
+	}
+	return peers
+}
 
 // queueStaleRead reports false if read needs no second clock, or will be declined anyway.
 func (e *Engine) queueStaleRead(now host.Time, read localRead) bool {

@@ -213,6 +213,10 @@ func (s *State) applyCommand(c *Command) error {
 		return s.addMember(c.AddMember)
 	case c.RemoveMember != "":
 		return s.removeMember(c.RemoveMember)
+	case c.PromoteMember != "":
+		return s.beginPromotion(c.PromoteMember)
+	case c.DemoteMember != "":
+		return s.beginDemotion(c.DemoteMember)
 	case c.AcknowledgeLosses != 0:
 		return s.acknowledgeLosses(c.AcknowledgeLosses)
 	case c.FinalizeUpgrade != 0:

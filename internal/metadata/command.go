@@ -58,6 +58,9 @@ type Command struct {
 	AddMember *Member `json:",omitempty"`
 	// RemoveMember marks the member as Leaving. It is deleted from State.Members shortly afterwards.
 	RemoveMember string `json:",omitempty"`
+	// PromoteMember makes a read replica a voting one, and DemoteMember does the reverse. See readreplica.go.
+	PromoteMember string `json:",omitempty"`
+	DemoteMember  string `json:",omitempty"`
 	// DeclareLost gives up the member's incarnation that fences await. Without such a fence it does nothing.
 	DeclareLost string `json:",omitempty"`
 	// BarMember gives it up without a fence. Node.Propose substitutes it for the DeclareLost of an awaited member.

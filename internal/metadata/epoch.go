@@ -153,7 +153,7 @@ func (s *State) setGrants(command *SetGrants) error {
 
 func (s *State) markCaughtUp(command *MarkCaughtUp) error {
 	member := s.FindIncarnation(MemberIncarnation(*command))
-	if member == nil || member.CaughtUp || member.Learner {
+	if member == nil || member.CaughtUp || (member.Learner && member.Role != RoleReadReplica) {
 		return errIgnored
 	}
 	member.CaughtUp = true

@@ -257,7 +257,7 @@ const nineNodes = "a1 a2 a3 b1 b2 b3 c1 c2 c3 w1"
 func newTestState(t testing.TB, names string) *State {
 	var members []Member
 	for name := range strings.FieldsSeq(names) {
-		members = append(members, Member{Name: name, Group: name[:1], Role: NewRole(name[0] == 'w')})
+		members = append(members, Member{Name: name, Group: name[:1], Role: NewRole(name[0] == 'w', false)})
 	}
 	state, err := NewState("test", members, []Table{{Name: "bookings"}, {Name: "events"}}, nil)
 	require.NoError(t, err)

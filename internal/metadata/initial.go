@@ -27,9 +27,13 @@ func NewState(clusterID string, members []Member, tables []Table, users []User) 
 			return nil, err
 		}
 		member.CaughtUp = true
+		if member.Role == RoleReadReplica {
+			member.Learner, member.Joining = true, true
+			member.JoinToken = foundingJoinToken
+		}
 	}
 	if state.GetVotingReplicas() == 0 {
-		return nil, errors.New("the cluster has no data node")
+		return nil, errors.New("the cluster has no data node that votes")
 	}
 	for _, table := range tables {
 		if err := state.createTable(table); err != nil {
@@ -57,6 +61,9 @@ func NewRecoveredState(
 	}
 	if member := state.FindMember(holder); member == nil || !member.Role.HasData() {
 		return nil, NewUnknownError("data node", holder)
+	} else if member.Role == RoleReadReplica {
+		return nil, fmt.Errorf("node %q is a read replica, but the first node of a cluster must vote; delete its "+
+			"read_replica setting", holder)
 	}
 	if !previous.History.Contains(last) {
 		return nil, fmt.Errorf("position %s is outside the epoch history", last)
@@ -67,6 +74,7 @@ func NewRecoveredState(
 			member.NeverCounted = member.Role.IsVotingReplica()
 			member.Learner = true
 			member.Joining = true
+			member.JoinToken = 0
 		}
 	}
 	state.Tables = previous.listRecoveredTables()

@@ -10,7 +10,7 @@ import (
 // them. They are assumed to fail together.
 func (s *State) GetColocatedNodes(node api.NodeID) api.NodeSet {
 	nodeHost := s.GetMember(node).getPeerHost()
-	return s.GetVotingReplicas() & SelectMembers(s.Members, func(m *Member) bool { return m.getPeerHost() == nodeHost })
+	return s.GetLogRecipients() & SelectMembers(s.Members, func(m *Member) bool { return m.getPeerHost() == nodeHost })
 }
 
 // GetDialableClientAddress returns the client address, with the peer address's host in place of a wildcard. A wildcard

@@ -53,14 +53,14 @@ func getNamedNodes(grants []Grant) (nodes api.NodeSet) {
 // checkMembershipIdle enforces one membership change at a time. The change of member exempt does not count.
 func (s *State) checkMembershipIdle(exempt string) error {
 	if s.Departing != "" {
-		return newRemovalError(s.Departing)
+		return newRemovalError(s.Departing, s.Demoted != nil)
 	}
 	for _, member := range s.Members {
 		switch {
 		case member.Name == exempt:
 		case member.Leaving:
-			return newRemovalError(member.Name)
-		case member.Joining || member.Adding:
+			return newRemovalError(member.Name, member.Demoting)
+		case member.IsBeingAdded():
 			return retryableError{
 				fmt.Errorf("node %q is still being added; wait until it has caught up, or remove it", member.Name),
 			}
@@ -72,8 +72,15 @@ func (s *State) checkMembershipIdle(exempt string) error {
 	return s.checkTopologyIdle()
 }
 
-func newRemovalError(name string) error {
-	return retryableError{fmt.Errorf("node %q is still being removed; change one member at a time", name)}
+// IsBeingAdded reports whether the member has yet to get its vote, or to count toward rules.
+func (m *Member) IsBeingAdded() bool { return (m.Joining && m.Role != RoleReadReplica) || m.Adding }
+
+func newRemovalError(name string, isDemotion bool) error {
+	change := "removed"
+	if isDemotion {
+		change = "demoted"
+	}
+	return retryableError{fmt.Errorf("node %q is still being %s; change one member at a time", name, change)}
 }
 
 // insertMember validates definition and gives it the next slot that no member, grant or fence names.
@@ -108,13 +115,18 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 		return nil, fmt.Errorf("cannot add node %q: members and fences use all %d slots", definition.Name, api.MaxMembers)
 	}
 	s.NextSlot = slot + 1
+	return s.placeMember(definition, slot), nil
+}
+
+// placeMember gives slot, which is free, to a new incarnation of definition.
+func (s *State) placeMember(definition *Member, slot api.NodeID) *Member {
 	s.Members = append(s.Members, Member{
 		ID: slot, Name: definition.Name, Group: definition.Group, Role: definition.Role,
 		Incarnation: s.MembershipVersion,
 		PeerAddress: definition.PeerAddress, ClientAddress: definition.ClientAddress, HTTPAddress: definition.HTTPAddress,
 	})
 	slices.SortFunc(s.Members, func(a, b Member) int { return int(a.ID) - int(b.ID) })
-	return s.GetMember(slot), nil
+	return s.GetMember(slot)
 }
 
 func (s *State) addMember(definition *Member) error {
@@ -136,7 +148,7 @@ func (s *State) addMember(definition *Member) error {
 	member.Learner = true
 	member.Joining = true
 	member.Adding = member.Role.IsVotingReplica()
-	return nil
+	return s.CheckRoles()
 }
 
 func (s *State) removeMember(name string) error {
@@ -147,7 +159,7 @@ func (s *State) removeMember(name string) error {
 	if err := s.checkRemovalIdle(member); err != nil {
 		return err
 	}
-	member.Leaving = true
+	member.Leaving, member.Demoting = true, false
 	if err := s.checkRemainingTopology(); err != nil {
 		return fmt.Errorf("cannot remove node %q: %w", name, err)
 	}
@@ -190,11 +202,15 @@ func (s *State) CanDelete(member *Member) bool {
 }
 
 func (s *State) deleteMember(id *MemberIncarnation) error {
-	if member := s.FindIncarnation(*id); member == nil || !s.CanDelete(member) {
+	member := s.FindIncarnation(*id)
+	if member == nil || !s.CanDelete(member) {
 		return errIgnored
 	}
-	s.recordRemoval(s.GetMember(id.Node))
-	s.Departing = s.GetMember(id.Node).Name
+	s.recordRemoval(member)
+	s.Departing = member.Name
+	if member.Demoting {
+		s.Demoted = new(*member)
+	}
 	s.Members = slices.DeleteFunc(s.Members, func(m Member) bool { return m.ID == id.Node })
 	s.recordQuorumChange()
 	return nil
@@ -218,12 +234,16 @@ func (s *State) finishQuorumChange() {
 	if s.Departing != "" {
 		s.Departing = ""
 		s.MembershipVersion++
+		s.finishDemotion()
 	}
 }
 
 // CanPromote also holds for a witness that votes: a second promotion is its MarkCaughtUp. Once that entry
 // commits, a majority knows that the first did, so the group again tolerates the loss of the controller.
 func (s *State) CanPromote(member *Member) bool {
+	if member.Role == RoleReadReplica {
+		return false
+	}
 	if !member.Learner {
 		return member.Role == RoleWitness && !member.CaughtUp
 	}
@@ -284,7 +304,9 @@ func (s *State) replaceIncarnation(member *Member, successor *JoinRequest) error
 	if s.GetVoters().Without(member.ID) == 0 {
 		return fmt.Errorf("node %q is the only voter of the control group", member.Name)
 	}
-	s.retireIncarnation(member, successor)
+	if member.Role != RoleReadReplica {
+		s.retireIncarnation(member, successor)
+	}
 	s.MembershipVersion++
 	member.Incarnation = s.MembershipVersion
 	member.JoinToken = successor.Token

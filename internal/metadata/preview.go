@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -10,12 +11,19 @@ import (
 func (s *State) PreviewCommand(command Command) (*State, error) {
 	next := s.clone()
 	err := next.applyCommand(&command)
-	if _, isRetryable := errors.AsType[retryableError](err); isRetryable && command.RemoveMember != "" {
-		// Node.Propose repeats the command until the running membership change has ended.
-		next.FindMember(command.RemoveMember).Leaving = true
+	if _, isRetryable := errors.AsType[retryableError](err); !isRetryable {
+		return next, err
+	}
+	// Node.Propose repeats the command until the running membership change has ended.
+	if member := next.FindMember(cmp.Or(command.RemoveMember, command.DemoteMember)); member != nil {
+		member.Leaving = true
 		return next, nil
 	}
-	if _, isRetryable := errors.AsType[retryableError](err); isRetryable && command.AddMember != nil {
+	if member := next.FindMember(command.PromoteMember); member != nil {
+		member.Role = RoleReplica
+		return next, nil
+	}
+	if command.AddMember != nil {
 		_, err = next.insertMember(command.AddMember)
 	}
 	return next, err

@@ -60,13 +60,13 @@ func (r Membership) GetQuorumMembers() api.NodeSet {
 	return SelectMembers(r.Members, func(m *Member) bool { return !m.Joining && m.Name != r.Departing })
 }
 
-// HasOneMember does not count a member that `node add` is adding. It counts those that have yet to join a restored
+// HasOneMember counts no read replica, and no member that `node add` is adding. It counts those that have yet to join a restored
 // cluster, whose clocks are about to outvote that of its first node.
 func (r Membership) HasOneMember() bool {
 	return SelectMembers(r.Members, func(m *Member) bool {
 		const foundingIncarnation = 1
 		isUnstartedAddition := m.Incarnation > foundingIncarnation && m.JoinToken == 0
-		return !m.Joining || (!m.Adding && !isUnstartedAddition)
+		return !m.Joining || (!m.Adding && !isUnstartedAddition && m.Role != RoleReadReplica)
 	}).Count() == 1
 }
 

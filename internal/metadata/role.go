@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/tervola/quorate/internal/api"
@@ -16,12 +17,20 @@ const (
 	RoleReplica Role = iota
 	// RoleWitness votes in the control group, and stores no data.
 	RoleWitness
+	// RoleReadReplica is a data node that never votes, counts or leads. It needs api.ClusterVersion5.
+	RoleReadReplica
 )
 
-// NewRole returns the role that a configuration file or an administrative request describes.
-func NewRole(isWitness bool) Role {
-	if isWitness {
+// ErrTwoRoles rejects the definition of a member.
+var ErrTwoRoles = errors.New("witness and read_replica are both set, expected at most one")
+
+// NewRole returns the role that a configuration file, an administrative request or a stored member describes.
+func NewRole(isWitness, isReadReplica bool) Role {
+	switch {
+	case isWitness:
 		return RoleWitness
+	case isReadReplica:
+		return RoleReadReplica
 	}
 	return RoleReplica
 }
@@ -33,18 +42,42 @@ func (r Role) HasData() bool { return r != RoleWitness }
 // can lead, and are awaited by a failover or a merge.
 func (r Role) IsVotingReplica() bool { return r == RoleReplica }
 
-// MarshalJSON writes the stored form, which says whether the member is a witness.
-func (r Role) MarshalJSON() ([]byte, error) { return json.Marshal(r == RoleWitness) }
+// memberFields is Member without its methods.
+type memberFields Member
 
-// UnmarshalJSON reads the form of MarshalJSON.
-func (r *Role) UnmarshalJSON(data []byte) error {
-	var isWitness bool
-	if err := json.Unmarshal(data, &isWitness); err != nil {
-		return fmt.Errorf("decode a member's role: %w", err)
+// storedMember is the JSON form of a Member. Its role has two flags, so that release 0.4.0 can decode any state as far
+// as its cluster version. The fields before them keep that release's order.
+type storedMember struct {
+	ID          api.NodeID
+	Name, Group string
+	Witness     bool
+	ReadReplica bool `json:",omitempty"`
+	memberFields
+}
+
+// MarshalJSON writes a storedMember.
+func (m Member) MarshalJSON() ([]byte, error) {
+	return json.Marshal(storedMember{m.ID, m.Name, m.Group, m.Role == RoleWitness, m.Role == RoleReadReplica, memberFields(m)})
+}
+
+// UnmarshalJSON reads a storedMember.
+func (m *Member) UnmarshalJSON(data []byte) error {
+	var stored storedMember
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return fmt.Errorf("decode a member or its role: %w", err)
 	}
-	*r = NewRole(isWitness)
+	*m = Member(stored.memberFields)
+	m.ID, m.Name, m.Group, m.Role = stored.ID, stored.Name, stored.Group, NewRole(stored.Witness, stored.ReadReplica)
 	return nil
 }
+
+// GetReadReplicas returns the members that receive only committed frames.
+func (r Membership) GetReadReplicas() api.NodeSet {
+	return SelectMembers(r.Members, func(m *Member) bool { return m.Role == RoleReadReplica })
+}
+
+// GetReadReplicas is that of the membership.
+func (s *State) GetReadReplicas() api.NodeSet { return s.GetMembership().GetReadReplicas() }
 
 // GetLogRecipients returns the members that keep a copy of the log, including the leader.
 func (s *State) GetLogRecipients() api.NodeSet {

@@ -30,7 +30,7 @@ type State struct {
 	RemovedNames map[api.NodeID]string `json:",omitempty"`
 	// RemovedAddresses holds the PeerAddress of each of RemovedNames that was deleted at cluster version 5 or later.
 	RemovedAddresses map[string]string `json:",omitempty"`
-	// MembershipVersion grows when a member is added, deleted or admitted to the quorum, changes its incarnation,
+	// MembershipVersion grows when a member is added, deleted or admitted to the quorum, changes its incarnation or role,
 	// or stops being Departing. A new incarnation takes this value, so none is ever reused, even in a reused slot.
 	MembershipVersion uint64 `json:"RosterVersion"`
 	// PendingQuorumVersion is the MembershipVersion of a change to GetQuorumMembers that the write leader's
@@ -40,6 +40,8 @@ type State struct {
 	// that ends the change commits, which proves that a majority of the others has the deletion on disk.
 	// Before that, they may restart into the earlier membership and need its vote.
 	Departing string `json:",omitempty"`
+	// Demoted is the Departing member if the end of the change adds it again as a read replica.
+	Demoted *Member `json:",omitempty"`
 
 	Tables    []Table
 	NextTable api.TableID
@@ -111,7 +113,7 @@ type State struct {
 type Member struct {
 	ID                                      api.NodeID
 	Name, Group                             string
-	Role                                    Role `json:"Witness"`
+	Role                                    Role `json:"-"`
 	PeerAddress, ClientAddress, HTTPAddress string
 	// Incarnation grows each time the member returns with an empty, older or damaged disk.
 	Incarnation uint64
@@ -127,17 +129,20 @@ type Member struct {
 	RetiredEpoch uint64 `json:",omitempty"`
 	// StoredVersion is a MembershipVersion that the member's control log is known to have held.
 	StoredVersion uint64 `json:",omitempty"`
-	// Learner is true until this incarnation has the control log and a Raft vote.
+	// Learner is true until this incarnation has the control log and a Raft vote. A read replica never gets one.
 	Learner bool `json:",omitempty"`
 	// JoinToken identifies the process that requested this incarnation. It is 0 for a founding
 	// incarnation, and for one that no process holds: after AddMember or DeclareLost.
 	JoinToken uint64 `json:",omitempty"`
-	// Joining is true from AddMember until the member first votes. Until then it is in no majority.
+	// Joining is true from AddMember until the member first votes. Until then it is in no majority. It stays true for a
+	// read replica.
 	Joining bool `json:",omitempty"`
 	// Adding is true from AddMember until a data node's first MarkCaughtUp. Until then no rule names it.
 	Adding bool `json:",omitempty"`
 	// Leaving is true from RemoveMember until the member is deleted, once no grant or fence needs it.
 	Leaving bool `json:",omitempty"`
+	// Demoting accompanies Leaving if the member becomes State.Demoted.
+	Demoting bool `json:",omitempty"`
 }
 
 // Table is a table's definition.

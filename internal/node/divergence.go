@@ -69,7 +69,11 @@ func (n *node) listPossibleAdditions(state *metadata.State) map[string]string {
 	additions := n.getDialAddresses()
 	var memberCount, newCount, removedCount int
 	for _, member := range state.Members {
-		delete(additions, member.Name)
+		// A read replica that is configured as a voter may have been promoted.
+		configured := n.findConfiguredMember(member.Name)
+		if member.Role != metadata.RoleReadReplica || configured == nil || !configured.Role.IsVotingReplica() {
+			delete(additions, member.Name)
+		}
 		switch {
 		case member.Adding:
 			newCount++

@@ -49,7 +49,7 @@ func configureNodes(t *testing.T, names ...string) (nodes []*testNode) {
 	members := make([]metadata.Member, len(names))
 	for i, name := range names {
 		member := &members[i]
-		*member = metadata.Member{Name: name, Group: name[:1], Role: metadata.NewRole(name[0] == 'w')}
+		*member = metadata.Member{Name: name, Group: name[:1], Role: metadata.NewRole(name[0] == 'w', false)}
 		for _, address := range []*string{&member.PeerAddress, &member.ClientAddress, &member.HTTPAddress} {
 			*address = loopbacktest.ReserveAddress(t)
 		}

@@ -57,7 +57,7 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 		return "", err
 	}
 	state.Epoch = metadata.DrawFirstEpoch()
-	if err := metadata.CheckLetterCase(nil, options.Members); err != nil {
+	if err := cmp.Or(metadata.CheckLetterCase(nil, options.Members), state.CheckRoles()); err != nil {
 		return "", fmt.Errorf("nothing was initialized: %w", err)
 	}
 	// The reservation excludes a concurrent Initialize, and keeps a node from joining through a peer

@@ -162,7 +162,7 @@ func (i *instance) findCluster(
 			return nil, nil
 		}
 	}
-	if member := membership.FindMember(n.self.Name); member != nil && member.Role != n.self.Role {
+	if member := membership.FindMember(n.self.Name); member != nil && member.Role.HasData() != n.self.Role.HasData() {
 		return nil, fmt.Errorf("node %q has witness=%t in the cluster, but witness=%t in the configuration", member.Name,
 			member.Role == metadata.RoleWitness, n.self.Role == metadata.RoleWitness)
 	}

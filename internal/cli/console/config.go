@@ -33,6 +33,8 @@ func (c *Console) PrintConfigSummary(summary ConfigSummary) error {
 			group, peerAddress := node.Group, node.PeerAddress
 			if node.Witness {
 				group = "(witness)"
+			} else if node.ReadReplica {
+				group += " (read replica)"
 			}
 			if node.DialAddress != "" {
 				peerAddress += " via " + node.DialAddress

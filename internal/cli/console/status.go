@@ -65,7 +65,7 @@ func (c *Console) PrintStatus(status client.Status) error {
 func describeUnreachableGroups(nodes []client.NodeStatus) string {
 	isReachable := map[string]bool{}
 	for _, node := range nodes {
-		if node.Role == "data" {
+		if node.Role != "witness" {
 			isReachable[node.Group] = isReachable[node.Group] || node.State != "unreachable"
 		}
 	}
@@ -93,7 +93,10 @@ func (r report) addNodes(nodes []client.NodeStatus, hasLeader bool) {
 		if node.Membership != "" {
 			state += ", " + node.Membership
 		}
-		if hasLeader && node.Role == "data" {
+		if node.Role == "read_replica" {
+			state += ", read replica"
+		}
+		if hasLeader && node.Role != "witness" {
 			var durable, applied any = node.DurableIndex, node.AppliedIndex
 			if node.LagUnknown && node.DurableIndex == 0 {
 				durable = "-"

@@ -46,6 +46,8 @@ type Options struct {
 	// Groups is like "a=3,b=3,c=3", which is the default for a new Directory.
 	Groups    string
 	NoWitness bool
+	// ReadReplicas is like "dr=2". In a group that Groups has too, their numbers follow those of the voting nodes.
+	ReadReplicas string
 	// GroupRoundTrip is added between nodes of different groups. It needs the proxy.
 	GroupRoundTrip time.Duration
 	NoProxy        bool

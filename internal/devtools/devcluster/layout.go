@@ -37,7 +37,7 @@ type Manifest struct {
 type Node struct {
 	Name  string `json:"name"`
 	Group string `json:"group"`
-	// Role is "data" or "witness".
+	// Role is "data", "read_replica" or "witness", as the node was founded.
 	Role string `json:"role"`
 	// PID is 0 while the node is down.
 	PID           int    `json:"pid"`
@@ -49,7 +49,7 @@ type Node struct {
 
 // GetDataNodes returns the nodes other than the witness.
 func (m Manifest) GetDataNodes() []Node {
-	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return n.Role != "data" })
+	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return n.Role == "witness" })
 }
 
 // ReadManifest describes the cluster that is running in directory.
@@ -85,8 +85,8 @@ func replaceFile(path string, data []byte) error {
 	return os.Rename(path+".tmp", path)
 }
 
-// parseGroups returns the data nodes of a text such as "a=3,b=3".
-func parseGroups(text string) (nodes []config.Node, err error) {
+// appendGroups appends the data nodes of a text such as "a=3,b=3".
+func appendGroups(nodes []config.Node, text string, areReadReplicas bool) ([]config.Node, error) {
 	for item := range strings.SplitSeq(text, ",") {
 		group, countText, _ := strings.Cut(strings.TrimSpace(item), "=")
 		count, err := strconv.Atoi(countText)
@@ -94,11 +94,13 @@ func parseGroups(text string) (nodes []config.Node, err error) {
 			return nil, fmt.Errorf("invalid group %.80q: expected NAME=COUNT with a count from 1 to %d, as in %s", item,
 				api.MaxMembers, defaultGroups)
 		}
-		if slices.ContainsFunc(nodes, func(n config.Node) bool { return n.Group == group }) {
+		earlier := slices.DeleteFunc(slices.Clone(nodes), func(n config.Node) bool { return n.Group != group })
+		if slices.ContainsFunc(earlier, func(n config.Node) bool { return n.ReadReplica == areReadReplicas }) {
 			return nil, fmt.Errorf("group %.80q is repeated in %.80q; give it once", group, text)
 		}
 		for number := range count {
-			nodes = append(nodes, config.Node{Name: group + strconv.Itoa(number+1), Group: group})
+			name := group + strconv.Itoa(len(earlier)+number+1)
+			nodes = append(nodes, config.Node{Name: name, Group: group, ReadReplica: areReadReplicas})
 		}
 	}
 	return nodes, nil
@@ -106,7 +108,10 @@ func parseGroups(text string) (nodes []config.Node, err error) {
 
 // listNodes returns the nodes, whose addresses are yet to be assigned. An existing directory keeps its nodes.
 func (o *Options) listNodes() ([]config.Node, error) {
-	nodes, err := parseGroups(cmp.Or(o.Groups, defaultGroups))
+	nodes, err := appendGroups(nil, cmp.Or(o.Groups, defaultGroups), false)
+	if err == nil && o.ReadReplicas != "" {
+		nodes, err = appendGroups(nodes, o.ReadReplicas, true)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -120,8 +125,10 @@ func (o *Options) listNodes() ([]config.Node, error) {
 		return nodes, metadata.CheckLetterCase(nil, (&config.Config{Nodes: nodes}).GetMembers())
 	case err != nil:
 		return nil, err
-	case o.Groups != "" &&
-		!slices.EqualFunc(nodes, existing.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }):
+	case o.ReadReplicas != "" && !slices.Equal(listNames(nodes, true), listNames(existing.Nodes, true)):
+		return nil, fmt.Errorf("%s holds a cluster with other read replicas than %s; omit --read-replicas or choose "+
+			"another --dir", o.Directory, o.ReadReplicas)
+	case o.Groups != "" && !slices.Equal(listNames(nodes, false), listNames(existing.Nodes, false)):
 		return nil, fmt.Errorf("%s holds a cluster with other groups than %s; omit --groups or choose another --dir",
 			o.Directory, o.Groups)
 	case o.NoWitness && slices.ContainsFunc(existing.Nodes, func(n config.Node) bool { return n.Witness }):
@@ -131,6 +138,16 @@ func (o *Options) listNodes() ([]config.Node, error) {
 		nodes = existing.Nodes
 	}
 	return nodes, nil
+}
+
+// listNames returns the names of the read replicas among nodes, or those of the others.
+func listNames(nodes []config.Node, areReadReplicas bool) (names []string) {
+	for _, node := range nodes {
+		if node.ReadReplica == areReadReplicas {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 func (o *Options) buildConfig(nodes []config.Node) (*config.Config, error) {

@@ -47,6 +47,8 @@ func newSupervisedNode(directory string, configured config.Node) *supervisedNode
 	}}
 	if configured.Witness {
 		n.Role = "witness"
+	} else if configured.ReadReplica {
+		n.Role = "read_replica"
 	}
 	return n
 }

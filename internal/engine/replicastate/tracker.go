@@ -18,7 +18,9 @@ type Tracker struct {
 
 	// joining is the subset of nodes whose incarnations count toward no rule yet.
 	nodes, joining api.NodeSet
-	replicas       [api.MaxMembers]replica
+	// readReplicas are outside nodes. Only the methods that take a node describe them.
+	readReplicas api.NodeSet
+	replicas     [api.MaxMembers]replica
 	// live holds the nodes in state Live, and unsettled those that have entered or left it within settlingTime.
 	live, unsettled api.NodeSet
 	// suspects holds the nodes that were held or absent at the election, and have confirmed nothing since.
@@ -48,6 +50,14 @@ func (t *Tracker) SetNodes(nodes, joining api.NodeSet) {
 	t.joining = joining
 }
 
+// SetReadReplicas follows the set of read replicas.
+func (t *Tracker) SetReadReplicas(nodes api.NodeSet) {
+	for node := range (nodes &^ t.readReplicas).All() {
+		t.ForgetNode(node)
+	}
+	t.readReplicas = nodes
+}
+
 // ForgetNode discards the record of an incarnation that has been replaced.
 func (t *Tracker) ForgetNode(node api.NodeID) {
 	t.replicas[node] = replica{oldest: t.history.findAfter(0)}
@@ -61,7 +71,7 @@ func (t *Tracker) GetNodes() api.NodeSet { return t.nodes }
 func (t *Tracker) ObserveAppend(now host.Time, lastIndex uint64, bytes int) {
 	t.Recorder.add(now, api.NoNode, lastIndex, bytes)
 	t.history.add(now, lastIndex, bytes)
-	for node := range t.nodes.All() {
+	for node := range (t.nodes | t.readReplicas).All() {
 		if oldest := &t.replicas[node].oldest; oldest.time == 0 {
 			oldest.time = now
 		}
@@ -89,7 +99,9 @@ func (t *Tracker) ObserveConfirm(now host.Time, node api.NodeID, durableIndex ui
 // ObserveMessage records that node is running and connected. It follows the message's ObserveConfirm, if any.
 func (t *Tracker) ObserveMessage(now host.Time, node api.NodeID) {
 	t.replicas[node].heardAt = now
-	t.updateState(now, node)
+	if !t.readReplicas.Contains(node) {
+		t.updateState(now, node)
+	}
 }
 
 // Update revises the states and the rates. It precedes their readers in each pass of the leader.

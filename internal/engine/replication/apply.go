@@ -75,6 +75,7 @@ func (l *Log) finishApply(frames []logentry.Frame, commitIndex uint64, err error
 	default:
 		l.Applied = frames[len(frames)-1].Last()
 		l.aborts = slices.DeleteFunc(l.aborts, func(a abort) bool { return a.index <= l.Applied.Index })
+		l.committed.releaseSkips(l.Applied.Index)
 	}
 	l.applier.running = false
 }

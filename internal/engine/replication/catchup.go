@@ -17,21 +17,52 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 	lag := p.states.GetLag(now, node)
 	directive.Source = p.state.Leader
 	directive.ShouldDrain = p.states.IsReachable(now, r.Source)
-	needsSource := p.needsCatchUpSource(node, lag)
+	needsSource := r.isReadReplica() || p.needsCatchUpSource(node, lag)
 	if needsSource {
-		feeds := p.countFeeds(now, node)
-		r.feed.observeProgress(now, r, &p.replicas[r.Source], lag, p.log.appendedBytes, feeds[r.Source] > 0)
-		directive.Source = p.chooseCatchUpSource(now, node, &feeds)
-		// A new leader may not have heard yet of a peer that retains more.
-		directive.NeedsCheckpoint = !p.retainsNextEntry(directive.Source, node) &&
-			p.states.GetEpochAge(now) > replicastate.SilenceTimeout
+		directive.Source = p.choosePeer(now, node, lag)
 	} else {
 		r.feed = feedMonitor{}
 	}
+	r.awaitsPeer = needsSource && p.replicas[directive.Source].awaitsCheckpoint() &&
+		p.selectGroupPeers(node).Contains(directive.Source)
+	r.lacksSource = needsSource && (r.awaitsPeer || !p.retainsNextEntry(directive.Source, node))
+	// A new leader may not have heard yet of a peer that retains more.
+	directive.NeedsCheckpoint = r.lacksSource && !r.awaitsPeer && p.states.GetEpochAge(now) > replicastate.SilenceTimeout
 	r.isCatchingUp = needsSource
 	r.directedSource = directive.Source
 	r.isRedirected = directive.Source != p.state.Leader
 	r.previousLag = lag
+}
+
+// choosePeer returns the source of a node that is outside the live stream.
+func (p *Progress) choosePeer(now host.Time, node api.NodeID, lag time.Duration) api.NodeID {
+	r, competitors := &p.replicas[node], p.nodes
+	if r.isReadReplica() {
+		competitors = p.recipients
+		// Its feed never ends, so nothing else would let it try a slow source again.
+		if lag > replicastate.MaxLiveLag {
+			r.laggedAt = now
+		} else if now-r.laggedAt > retestInterval {
+			r.feed = feedMonitor{}
+		}
+	}
+	feeds := p.countFeeds(now, node, competitors)
+	// A source in the group is left only once it counts as slow, whether or not it has other feeds.
+	isShared := feeds[r.Source] > 0 && !p.selectGroupPeers(node).Contains(r.Source)
+	r.feed.observeProgress(now, r, &p.replicas[r.Source], lag, p.log.appendedBytes, isShared)
+	source := p.chooseCatchUpSource(now, node, &feeds)
+	if peer := p.chooseGroupSource(now, node, !p.retainsNextEntry(source, node)); peer != api.NoNode {
+		return peer
+	}
+	return source
+}
+
+// getCurrentSource returns the source that the replica uses, or is about to.
+func (r *replica) getCurrentSource() api.NodeID {
+	if r.isCatchingUp && !r.Rebuilding {
+		return r.directedSource
+	}
+	return r.Source
 }
 
 // updateFeedDelay follows each Confirm of r. Its Echo is on the clock of its source, which a peer's own Confirm reports.
@@ -75,11 +106,11 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID, feeds *fe
 			live = live.Without(peer)
 		}
 	}
-	current := r.Source
-	if r.isCatchingUp && !r.Rebuilding {
-		current = r.directedSource
-	}
+	current := r.getCurrentSource()
 	busyGateways, lacksPeers := p.selectBusyGateways(), hasTooFewPeers(feeds, leader, live.Without(leader).Count())
+	if r.isReadReplica() {
+		live, lacksPeers = live&^p.Applying, false // It gets only what its source has applied.
+	}
 	computeScore := func(candidate api.NodeID) uint64 {
 		// In descending weight. A checkpoint takes too long to come from the leader while any peer has one from which
 		// the log continues. Each feed takes more than the live rate from a source's link, so several on one source
@@ -143,9 +174,9 @@ func (p *Progress) isFedBy(node, source api.NodeID) bool {
 
 type feedCounts [api.MaxMembers]uint8
 
-// countFeeds returns for each source how many replicas other than node have been told to catch up from it.
-func (p *Progress) countFeeds(now host.Time, node api.NodeID) (feeds feedCounts) {
-	for other := range p.nodes.Without(node).All() {
+// countFeeds returns for each source how many of nodes, other than node, have been told to catch up from it.
+func (p *Progress) countFeeds(now host.Time, node api.NodeID, nodes api.NodeSet) (feeds feedCounts) {
+	for other := range nodes.Without(node).All() {
 		if p.replicas[other].isCatchingUp && p.states.IsReachable(now, other) {
 			feeds[p.replicas[other].directedSource]++
 		}

@@ -152,7 +152,7 @@ func (p *Progress) measureApplyLag(r *replica) time.Duration {
 
 // GetDiskFull returns the reachable nodes that lack disk space.
 func (p *Progress) GetDiskFull(now host.Time) (nodes api.NodeSet) {
-	for node := range p.nodes.All() {
+	for node := range p.recipients.All() {
 		if p.replicas[node].IsDiskFull && p.states.IsReachable(now, node) {
 			nodes = nodes.With(node)
 		}

@@ -66,6 +66,7 @@ func (s *Sender) SetProgress(progress *Progress, timeout time.Duration) {
 			links: linkMonitor{estimator: &s.estimator}, policy: newRelayPolicy(s.log.host.Now(), s.log),
 		}
 	}
+	progress.links = &s.fanOut.links
 	s.fanOut.links.setGroups(progress.state)
 	s.fanOut.policy.setTimeout(timeout)
 }
@@ -83,7 +84,7 @@ func (f *fanOut) advance(now host.Time) (members api.NodeSet, deadline host.Time
 	f.releaseChunks()
 	f.reviewReachability(now)
 	for node := range f.selectRelayed().All() {
-		if f.subscribers[node].acceptsFrames() && now >= f.reachability[node].bypass.endsAt {
+		if target := f.subscribers[node]; target.acceptsFrames() && !target.isReadReplica && now >= f.reachability[node].bypass.endsAt {
 			members = members.With(node)
 		}
 	}

@@ -44,7 +44,7 @@ func (m *feedMonitor) observeProgress(
 ) {
 	m.interval = max(m.interval, transferSampleInterval)
 	sample := transferSample{at: now, appendedBytes: appendedBytes, receivedBytes: int64(r.ReceivedBytes)}
-	isLimitedByReplica := r.Rebuilding || r.IsDiskSlow || r.IsDiskFull || r.AwaitsControlState
+	isLimitedByReplica := r.Rebuilding || r.awaitsPeer || r.IsDiskSlow || r.IsDiskFull || r.AwaitsControlState
 	// A feed that has once delivered all that its source had is sufficient, however a stall raises the lag afterwards.
 	hasBacklog := lag-r.feedDelay > maxInTransitExcess
 	if hasBacklog && m.session == r.session && r.Source == r.directedSource && !isLimitedByReplica {

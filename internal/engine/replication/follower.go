@@ -48,6 +48,8 @@ type Follower struct {
 	state, sent       Confirm
 	startedAt         host.Time
 	heardAt, silentAt host.Time
+	// reportedAt is when the leader was last sent a Confirm.
+	reportedAt host.Time
 	// directive is the last one of this session, or one that names state.Source before the first.
 	directive Directive
 	// Directives have arrived without a gap of replicastate.SilenceTimeout from connectedAt until directedAt. At other
@@ -78,7 +80,7 @@ func NewFollower(
 	return &Follower{
 		log: log, checkpoints: checkpoints, freshness: freshness, epoch: view.State.Epoch, leader: view.State.Leader,
 		session: Session{view.Run, uint64(now)}, heardAt: now, effectiveIndex: log.Last.Index, rejoinIndex: math.MaxUint64,
-		state:     Confirm{Incarnation: view.Incarnation, Source: view.State.Leader},
+		state:     Confirm{Incarnation: view.Incarnation, Source: view.State.Leader, IsReadReplica: view.IsReadReplica()},
 		directive: Directive{Source: view.State.Leader}, sourceTimeout: minSourceTimeout, silentSource: api.NoNode,
 		reorder: reorderBuffer{maxBytes: 2 * log.options.WindowBytes}, startedAt: now,
 	}
@@ -101,6 +103,9 @@ func (f *Follower) changeSource(now host.Time) {
 	}
 	f.startSession(now, f.directive.Source)
 }
+
+// GetSource returns the node that feeds this one.
+func (f *Follower) GetSource() api.NodeID { return f.state.Source }
 
 // HandleDirective obeys the leader's choice of source.
 func (f *Follower) HandleDirective(now host.Time, session Session, directive *Directive) {
@@ -267,7 +272,11 @@ func (f *Follower) Advance(now host.Time) (deadline host.Time) {
 		state.PressurePercent = l.getPressurePercent()
 		f.updateDiagnostics(now)
 		payload := state.encode(f.epoch, f.session)
-		l.host.Send(f.leader, host.ChannelReplication, payload)
+		// No commit waits for a read replica, so its confirmations must not add to the leader's work for each write.
+		if !state.IsReadReplica || state.Source == f.leader || f.sent.SentAt == 0 || now-f.reportedAt >= heartbeatInterval {
+			f.reportedAt = now
+			l.host.Send(f.leader, host.ChannelReplication, payload)
+		}
 		if state.Source != f.leader {
 			l.host.Send(state.Source, host.ChannelReplication, payload)
 		}
@@ -290,6 +299,8 @@ func (f *Follower) updateDiagnostics(now host.Time) {
 
 func (f *Follower) getConfirmTime() host.Time {
 	switch {
+	case f.state.IsReadReplica && f.directedAt != 0:
+		return f.reportedAt + heartbeatInterval
 	case f.state.Applied != f.sent.Applied && f.sent.Applied < f.effectiveIndex:
 		return f.sent.SentAt + appliedConfirmDelay
 	case f.directedAt == 0 && f.sent.SentAt-f.startedAt < replicastate.SilenceTimeout:

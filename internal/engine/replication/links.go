@@ -145,6 +145,12 @@ func (m *linkMonitor) updateZones(now host.Time, sampled api.NodeSet) {
 	}
 }
 
+// isNear reports whether the group of node, a voting replica, is in the leader's zone.
+func (m *linkMonitor) isNear(node api.NodeID, separatesGroups bool) bool {
+	isLocal := slices.ContainsFunc(m.groups, func(group groupLink) bool { return group.isLocal && group.nodes.Contains(node) })
+	return isLocal || (!separatesGroups && m.nearNodes.Contains(node))
+}
+
 func findLowest(nodes api.NodeSet, getDelay func(api.NodeID) time.Duration) time.Duration {
 	lowest := noSample
 	for node := range nodes.All() {

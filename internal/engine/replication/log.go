@@ -53,6 +53,7 @@ type Log struct {
 	tail       tail
 	frameTimes frameTimes
 	notice     CommitNotice
+	committed  committedPrefix
 
 	// queued holds the frames in (Durable, Last], including those being written.
 	queued      []logentry.Frame
@@ -123,6 +124,7 @@ func (l *Log) resetTo(position api.Position) {
 	l.CommitIndex = position.Index
 	l.epochEnds = []api.Position{position}
 	l.aborts = nil
+	l.committed = committedPrefix{}
 	l.frameTimes = frameTimes{}
 	l.MaxUnixMillis = l.store.GetAppliedMillis()
 	l.discardQueued()
@@ -193,6 +195,7 @@ func (l *Log) finishChange(action string, err error) bool {
 func (l *Log) recordDurable(header *logentry.Header) {
 	l.Durable = header.Last()
 	l.CommitIndex = max(l.CommitIndex, header.CommitIndex)
+	l.committed.provenIndex = max(l.committed.provenIndex, header.CommitIndex)
 	l.MaxUnixMillis = max(l.MaxUnixMillis, header.UnixMillis)
 	l.frameTimes.addFrame(header)
 	if end := &l.epochEnds[len(l.epochEnds)-1]; end.Epoch == header.Epoch {
@@ -201,6 +204,7 @@ func (l *Log) recordDurable(header *logentry.Header) {
 		l.epochEnds = append(l.epochEnds, l.Durable)
 	}
 	for _, index := range header.ListSkipped() {
+		l.committed.skips = append(l.committed.skips, abort{index, header.LastIndex})
 		if index > l.Applied.Index {
 			l.aborts = append(l.aborts, abort{index, header.LastIndex})
 		}

@@ -76,6 +76,8 @@ type Confirm struct {
 	Rebuilding    bool
 	// IsDraining asks Source to end the session.
 	IsDraining bool
+	// IsReadReplica asks Source for committed frames only. The source's own control state may not show the role yet.
+	IsReadReplica bool
 	// SentAt is on the replica's clock.
 	SentAt host.Time
 	// Echo is the source's latest SentAt plus the time for which the replica has held it; 0 if there is no new one.
@@ -176,7 +178,7 @@ func (a *Append) encode(epoch uint64, session Session) [][]byte {
 }
 
 func (c *Confirm) encode(epoch uint64, session Session) []byte {
-	flags := encodeFlags(c.Rebuilding, c.IsDraining, c.IsDiskSlow, c.IsDiskFull, c.AwaitsControlState)
+	flags := encodeFlags(c.IsReadReplica, c.Rebuilding, c.IsDraining, c.IsDiskSlow, c.IsDiskFull, c.AwaitsControlState)
 	flags |= c.PressurePercent << pressureShift
 	return encodeMessage(tagConfirm, epoch, session, flags, c.Incarnation, c.Base, c.Received, c.Durable,
 		c.Applied, uint64(c.Source), uint64(c.SilentSources), uint64(c.SentAt), uint64(c.Echo), uint64(c.HeardRelays),
@@ -220,7 +222,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 				WriteDuration: time.Duration(reader.Uint()),
 			},
 		}
-		decodeFlags(flags, &c.Rebuilding, &c.IsDraining, &c.IsDiskSlow, &c.IsDiskFull, &c.AwaitsControlState)
+		decodeFlags(flags, &c.IsReadReplica, &c.Rebuilding, &c.IsDraining, &c.IsDiskSlow, &c.IsDiskFull, &c.AwaitsControlState)
 		c.PressurePercent = min(flags>>pressureShift, maxPressurePercent)
 		message.Confirm = c
 	case tagDirective:
@@ -231,6 +233,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 		decodeFlags(flags, &message.Directive.ShouldDrain, &message.Directive.NeedsCheckpoint)
 	case tagCommitNotice:
 		message.CommitNotice = &CommitNotice{CommitIndex: reader.Uint(), LastIndex: reader.Uint()}
+		decodeFlags(flags, &message.CommitNotice.IsCommitted)
 		if message.CommitNotice.CommitIndex > message.CommitNotice.LastIndex || message.Session != (Session{}) {
 			reader.Fail()
 		}

@@ -21,13 +21,16 @@ type Progress struct {
 	// After a rebuild that can last for minutes, while the log is complete.
 	Applying api.NodeSet
 
-	log      *Log
-	states   *replicastate.Tracker
-	state    *metadata.State
-	nodes    api.NodeSet
-	replicas [api.MaxMembers]replica
+	log    *Log
+	states *replicastate.Tracker
+	state  *metadata.State
+	// nodes holds the voting replicas, and recipients the read replicas too.
+	nodes, recipients api.NodeSet
+	replicas          [api.MaxMembers]replica
 
 	throughput throughputMeter
+	// links is nil before Sender.SetProgress.
+	links *linkMonitor
 }
 
 type replica struct {
@@ -47,14 +50,20 @@ type replica struct {
 	rejoinIndex uint64
 	// clock belongs to the process of session.
 	clock replicaClock
-	// previousLag, directedSource, isCatchingUp and isRedirected belong to the last Directive.
-	previousLag    time.Duration
-	directedSource api.NodeID
-	isCatchingUp   bool
-	isRedirected   bool
-	feed           feedMonitor
-	samples        [2]transferSample
-	copyStart      copySample
+	// trackedIndex is the durable index that the replicastate.Tracker was last given.
+	trackedIndex uint64
+	// laggedAt is the time of the last Directive at which a read replica was not in state replicastate.Live.
+	laggedAt host.Time
+	// The fields up to feed belong to the last Directive. lacksSource says that directedSource lacks the replica's next
+	// entry, and awaitsPeer that it has no checkpoint yet either.
+	lacksSource, awaitsPeer bool
+	previousLag             time.Duration
+	directedSource          api.NodeID
+	isCatchingUp            bool
+	isRedirected            bool
+	feed                    feedMonitor
+	samples                 [2]transferSample
+	copyStart               copySample
 }
 
 // NewProgress returns the record of a new leader. Call SetState before any other method.
@@ -64,14 +73,16 @@ func NewProgress(log *Log, states *replicastate.Tracker) *Progress {
 
 // SetState follows the membership, and forgets the progress of replaced and removed incarnations.
 func (p *Progress) SetState(now host.Time, state *metadata.State) {
-	previous := p.nodes
+	previous := p.recipients
 	p.state = state
-	p.nodes = state.GetLogRecipients()
+	p.nodes, p.recipients = state.GetVotingReplicas(), state.GetLogRecipients()
 	p.states.SetNodes(p.nodes, p.nodes&^state.GetCaughtUpReplicas())
-	for node := range (previous | p.nodes).All() {
+	p.states.SetReadReplicas(p.recipients &^ p.nodes)
+	for node := range (previous | p.recipients).All() {
 		r, member := &p.replicas[node], state.GetMember(node)
-		if !p.nodes.Contains(node) || (r.member != nil && r.member.Incarnation != member.Incarnation) {
-			*r = replica{}
+		if !p.recipients.Contains(node) ||
+			(r.member != nil && (r.member.Incarnation != member.Incarnation || r.member.Role != member.Role)) {
+			*r = replica{trackedIndex: r.trackedIndex}
 			p.states.ForgetNode(node)
 		}
 		r.member = member
@@ -82,12 +93,17 @@ func (p *Progress) SetState(now host.Time, state *metadata.State) {
 
 func (p *Progress) publish(now host.Time, node api.NodeID) {
 	var durable, applied uint64
-	if r := &p.replicas[node]; r.member != nil && r.member.CaughtUp {
+	r := &p.replicas[node]
+	if r.member != nil && (r.member.CaughtUp || r.isReadReplica()) {
 		durable = r.Durable
 		applied = r.Applied
 	}
-	if durable != p.Durable[node] {
+	if durable != r.trackedIndex {
+		r.trackedIndex = durable
 		p.states.ObserveConfirm(now, node, durable)
+	}
+	if !p.nodes.Contains(node) {
+		durable, applied = 0, 0
 	}
 	p.Durable[node], p.Applied[node] = durable, applied
 }
@@ -106,7 +122,7 @@ func (p *Progress) RecordLocal(now host.Time) {
 // or above every write that this and earlier leaders have acknowledged, or 0 if the leader cannot assert that.
 func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session, confirm *Confirm, freshIndex uint64) {
 	r := &p.replicas[from]
-	if !p.nodes.Contains(from) || confirm.Incarnation != r.member.Incarnation || confirm.Durable > p.log.Last.Index ||
+	if !p.recipients.Contains(from) || confirm.Incarnation != r.member.Incarnation || confirm.Durable > p.log.Last.Index ||
 		session.isOlderThan(r.session) || (session == r.session && confirm.SentAt < r.SentAt) {
 		return
 	}
@@ -135,7 +151,7 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 
 // RenewLease follows metadata.View.PromisedAt. It tells each replica at once how recent a state freshIndex is.
 func (p *Progress) RenewLease(now, promisedAt host.Time, freshIndex uint64) {
-	for node := range p.nodes.All() {
+	for node := range p.recipients.All() {
 		if p.replicas[node].clock.renewLease(promisedAt) {
 			p.sendDirective(now, node, freshIndex)
 		}
@@ -160,7 +176,7 @@ func (p *Progress) sendDirective(now host.Time, node api.NodeID, freshIndex uint
 // ListCaughtUp returns the new incarnations that now hold the log as it stood when they rejoined.
 func (p *Progress) ListCaughtUp() []metadata.MarkCaughtUp {
 	var commands []metadata.MarkCaughtUp
-	for node := range p.nodes.All() {
+	for node := range p.recipients.All() {
 		if r := &p.replicas[node]; !r.member.CaughtUp && p.states.WasHeard(node) && r.Durable >= r.rejoinIndex {
 			commands = append(commands, metadata.MarkCaughtUp{Node: node, Incarnation: r.Incarnation})
 		}

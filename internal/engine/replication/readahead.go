@@ -2,7 +2,6 @@ package replication
 
 import (
 	"errors"
-	"math"
 
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/host"
@@ -20,10 +19,10 @@ type readAhead struct {
 
 // readBacklog returns the next message's frames for target, or none while they are being read.
 func (s *Sender) readBacklog(target *subscriber) []logentry.Frame {
-	chunkBytes := target.flow.getChunkBytes()
+	chunkBytes, lastIndex := target.flow.getChunkBytes(), s.getSendLimit(target)
 	if s.log.tail.startsAtOrBefore(target.nextIndex) {
 		target.readAhead = nil
-		return s.log.tail.read(target.nextIndex, math.MaxUint64, chunkBytes)
+		return s.log.tail.read(target.nextIndex, lastIndex, chunkBytes)
 	}
 	if target.readAhead == nil || target.readAhead.nextIndex < target.nextIndex {
 		target.readAhead = &readAhead{nextIndex: target.nextIndex}
@@ -34,7 +33,7 @@ func (s *Sender) readBacklog(target *subscriber) []logentry.Frame {
 		ahead.isReading = true
 		s.readFrames(ahead.nextIndex, readBytes, ahead.addFrames)
 	}
-	return ahead.cache.read(target.nextIndex, math.MaxUint64, chunkBytes)
+	return ahead.cache.read(target.nextIndex, lastIndex, chunkBytes)
 }
 
 func (r *readAhead) addFrames(frames []logentry.Frame) {

@@ -113,6 +113,7 @@ func (l *Log) truncate(end api.Position, orphanEpochs []uint64) {
 		l.setOrphans(state.Orphans)
 		l.epochEnds = append(slices.DeleteFunc(l.epochEnds, func(p api.Position) bool { return p.Epoch >= end.Epoch }), end)
 		l.aborts = slices.DeleteFunc(l.aborts, func(a abort) bool { return a.recordIndex > end.Index })
+		l.committed.cutAfter(end.Index)
 		l.discardQueued()
 	})
 }

@@ -70,7 +70,7 @@ func (f *fanOut) selectTimely(now host.Time, nodes api.NodeSet) api.NodeSet {
 func (f *fanOut) selectCandidates(now host.Time, timely api.NodeSet) api.NodeSet {
 	states := f.progress.states
 	candidates := timely & states.GetLive() &^ states.GetHeld()
-	feedCounts := f.progress.countFeeds(now, f.self)
+	feedCounts := f.progress.countFeeds(now, f.self, f.progress.nodes)
 	hasBacklog := f.estimateQueueDelay(timely) > minBacklogDelay
 	for node := range candidates.All() {
 		record := &f.relays[node]

@@ -50,6 +50,9 @@ type subscriber struct {
 	isDraining bool
 	// isRedirected says that the leader has told the replica to fetch its backlog from a peer.
 	isRedirected bool
+	// isReadReplica is that of the session's Confirms. notice is the last one that such a replica was sent.
+	isReadReplica bool
+	notice        CommitNotice
 	// limiter delays the frames that follow a part of a backlog.
 	limiter pacing.Limiter
 	// readAhead is nil unless the replica is fed from the log files.
@@ -93,6 +96,7 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 	current := s.subscribers[from]
 	if current == nil || current.session.isOlderThan(session) {
 		current = &subscriber{node: from, session: session, flow: newFlowControl(s.log.options.WindowBytes)}
+		current.isReadReplica = confirm.IsReadReplica
 		if confirm.SilentSources != 0 {
 			// The link may be busy with the same frames from the silent source.
 			current.flow.limitBytes = current.flow.minBytes
@@ -157,8 +161,11 @@ func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 			s.sendPaced(now, target, frames)
 		}
 		needsAnnouncement := target.announceAt != 0 && target.receivedIndex < target.relayedIndex
-		if target.sentAt == 0 || now-target.sentAt >= target.getHeartbeatInterval() ||
-			(needsAnnouncement && now >= target.announceAt) {
+		isHeartbeatDue := target.sentAt == 0 || now-target.sentAt >= target.getHeartbeatInterval()
+		if target.isReadReplica {
+			s.announceCommitted(target, isHeartbeatDue)
+		}
+		if isHeartbeatDue || (needsAnnouncement && now >= target.announceAt) {
 			s.send(now, target, nil)
 		} else if needsAnnouncement {
 			deadline = min(deadline, target.announceAt)
@@ -201,13 +208,13 @@ func (s *subscriber) acceptsFrames() bool { return !s.isDraining && !s.isRedirec
 func (s *Sender) canSend(target *subscriber) bool {
 	return !target.reading && target.acceptsFrames() &&
 		target.window.Bytes < s.log.options.WindowBytes && target.flow.hasCapacity() &&
-		s.log.Base.Index < target.nextIndex && target.nextIndex <= s.log.Last.Index
+		s.log.Base.Index < target.nextIndex && target.nextIndex <= min(s.log.Last.Index, s.getSendLimit(target))
 }
 
 // sendPaced sends frames, and delays the next ones unless they belong to the live stream.
 func (s *Sender) sendPaced(now host.Time, target *subscriber, frames []logentry.Frame) {
 	s.send(now, target, frames)
-	isPeerBacklog := s.fanOut == nil && target.nextIndex <= s.log.Last.Index
+	isPeerBacklog := s.fanOut == nil && target.nextIndex <= min(s.log.Last.Index, s.getSendLimit(target))
 	if isPeerBacklog || target.readAhead != nil {
 		target.limiter.Charge(now, target.pacer.computeInterval(frames, s.estimator.logRate), maxThrottleDelay)
 	}

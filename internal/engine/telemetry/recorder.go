@@ -102,7 +102,7 @@ func (r *Recorder) SetState(state *metadata.State) {
 	isFirst := r.state == nil || r.state.Epoch != state.Epoch
 	r.collectReceipts()
 	r.state = state
-	r.slotCount = max(r.slotCount, bits.Len64(uint64(state.GetLogRecipients())))
+	r.slotCount = max(r.slotCount, bits.Len64(uint64(state.GetVotingReplicas())))
 	r.openBatch(isFirst)
 }
 

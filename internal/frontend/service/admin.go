@@ -27,7 +27,8 @@ var (
 		api.AdminTableCreate, api.AdminTableAlter, api.AdminTableDrop,
 		api.AdminScopeCreate, api.AdminScopeAlter, api.AdminScopeDrop, api.AdminScopeDegrade, api.AdminScopeRestore,
 		api.AdminUserCreate, api.AdminUserAlter, api.AdminUserDrop,
-		api.AdminNodeAdd, api.AdminNodeRemove, api.AdminDeclareLost, api.AdminLossAcknowledge, api.AdminUpgradeFinalize,
+		api.AdminNodeAdd, api.AdminNodeRemove, api.AdminNodePromote, api.AdminNodeDemote,
+		api.AdminDeclareLost, api.AdminLossAcknowledge, api.AdminUpgradeFinalize,
 	}
 	// DiagnosticOperations also run without an answer, within Config.AccessTimeout. They do not report the catalog.
 	DiagnosticOperations = []string{api.AdminPlan, api.AdminSlowWrites, api.AdminSlowRequests, api.AdminClientList}

@@ -138,6 +138,8 @@ var operations = map[string]operation{
 	api.AdminConsumerList: newOperation((*call).listConsumers),
 	api.AdminConsumerDrop: newOperation((*call).dropConsumer),
 	api.AdminNodeAdd:      newClusterOperation((*call).addNode),
+	api.AdminNodePromote:  newClusterOperation((*call).promoteNode),
+	api.AdminNodeDemote:   newClusterOperation((*call).demoteNode),
 	api.AdminNodeRemove:   newClusterOperation((*call).removeNode),
 	api.AdminDeclareLost:  newClusterOperation((*call).declareLost),
 	api.AdminSwitchover:   newClusterOperation((*call).switchLeader),

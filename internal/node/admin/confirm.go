@@ -76,6 +76,9 @@ func (c *call) commitUnlessOutage(name string, command metadata.Command, isConfi
 		if command.AddMember != nil {
 			assumeCaughtUp(after.FindMember(command.AddMember.Name), availabilities)
 		}
+		if promoted := after.FindMember(command.PromoteMember); promoted != nil {
+			assumeCaughtUp(promoted, availabilities)
+		}
 		if err := checkOutage(before, after, availabilities...); err != nil {
 			return api.CatalogChange{}, err
 		}
@@ -85,7 +88,7 @@ func (c *call) commitUnlessOutage(name string, command metadata.Command, isConfi
 
 // assumeCaughtUp completes the addition of member, which belongs to a preview, and makes it available.
 func assumeCaughtUp(member *metadata.Member, availabilities []availability) {
-	member.Joining, member.Adding = false, false
+	member.Joining, member.Adding = member.Role == metadata.RoleReadReplica, false
 	for i := range availabilities {
 		nodes := &availabilities[i]
 		nodes.reachable = nodes.reachable.With(member.ID)

@@ -16,14 +16,21 @@ const (
 )
 
 func (c *call) addNode(node api.NodeAddition) (api.CatalogChange, error) {
+	if node.Witness && node.ReadReplica {
+		return api.CatalogChange{}, metadata.ErrTwoRoles
+	}
 	member := metadata.Member{
-		Name: node.Name, Group: node.Group, Role: metadata.NewRole(node.Witness),
+		Name: node.Name, Group: node.Group, Role: metadata.NewRole(node.Witness, node.ReadReplica),
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
 	}
 	if err := config.ValidateAddresses(&member); err != nil {
 		return api.CatalogChange{}, err
 	}
 	if err := metadata.CheckLetterCase(c.GetState().Members, []metadata.Member{member}); err != nil {
+		return api.CatalogChange{}, err
+	}
+	// A member of release 0.4.0 would add a voter.
+	if err := c.GetState().CheckReadReplicaSupport(); err != nil && node.ReadReplica {
 		return api.CatalogChange{}, err
 	}
 	// The command has this check only from cluster version 5 on.
@@ -35,6 +42,22 @@ func (c *call) addNode(node api.NodeAddition) (api.CatalogChange, error) {
 
 func (c *call) removeNode(node api.NodeChange) (api.CatalogChange, error) {
 	return c.commitUnlessOutage(node.Name, metadata.Command{RemoveMember: node.Name}, node.Confirm)
+}
+
+func (c *call) promoteNode(node api.NodeChange) (api.CatalogChange, error) {
+	return c.changeRole(node, metadata.Command{PromoteMember: node.Name})
+}
+
+func (c *call) demoteNode(node api.NodeChange) (api.CatalogChange, error) {
+	return c.changeRole(node, metadata.Command{DemoteMember: node.Name})
+}
+
+// changeRole checks the cluster version before it proposes command, which a member of release 0.4.0 cannot apply.
+func (c *call) changeRole(node api.NodeChange, command metadata.Command) (api.CatalogChange, error) {
+	if err := c.GetState().CheckReadReplicaSupport(); err != nil {
+		return api.CatalogChange{}, err
+	}
+	return c.commitUnlessOutage(node.Name, command, node.Confirm)
 }
 
 func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, error) {

@@ -180,9 +180,15 @@ func describeMember(member metadata.Member) api.NodeStatus {
 		node.Role = "witness"
 		node.State = "witness"
 	}
-	if member.Leaving {
+	if member.Role == metadata.RoleReadReplica {
+		node.Role = "read_replica"
+	}
+	switch {
+	case member.Demoting:
+		node.Membership = "demoting"
+	case member.Leaving:
 		node.Membership = "leaving"
-	} else if member.Joining || member.Adding {
+	case member.IsBeingAdded():
 		node.Membership = "joining"
 	}
 	return node

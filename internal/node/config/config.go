@@ -29,6 +29,8 @@ type Node struct {
 	Name    string `toml:"name" json:"name"`
 	Group   string `toml:"group,omitempty" json:"group,omitempty"`
 	Witness bool   `toml:"witness,omitempty" json:"witness,omitempty"`
+	// ReadReplica is the role in which the node is first added. `quorate node promote` and `demote` change the role.
+	ReadReplica bool `toml:"read_replica,omitempty" json:"read_replica,omitempty"`
 	// PeerAddress is required. ClientAddress is required on a data node.
 	PeerAddress   string `toml:"peer_address" json:"peer_address"`
 	ClientAddress string `toml:"client_address,omitempty" json:"client_address,omitempty"`
@@ -95,6 +97,9 @@ func (c *Config) Validate() error {
 	}
 	owners := map[string]string{}
 	for i := range c.Nodes {
+		if c.Nodes[i].Witness && c.Nodes[i].ReadReplica {
+			return fmt.Errorf("node %.80q: %w", c.Nodes[i].Name, metadata.ErrTwoRoles)
+		}
 		if err := c.Nodes[i].validateAddresses(owners); err != nil {
 			return fmt.Errorf("node %.80q: %w", c.Nodes[i].Name, err)
 		}
@@ -150,7 +155,7 @@ func (c *Config) GetMembers() []metadata.Member {
 	members := make([]metadata.Member, len(c.Nodes))
 	for i, n := range c.Nodes {
 		members[i] = metadata.Member{
-			Name: n.Name, Group: n.Group, Role: metadata.NewRole(n.Witness),
+			Name: n.Name, Group: n.Group, Role: metadata.NewRole(n.Witness, n.ReadReplica),
 			PeerAddress: n.PeerAddress, ClientAddress: n.ClientAddress, HTTPAddress: n.HTTPAddress,
 		}
 	}

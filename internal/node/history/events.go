@@ -126,6 +126,10 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	for _, member := range next.Members {
 		id := fmt.Sprint(member.Name, " ", member.Incarnation)
 		switch earlier := previous.FindMember(member.Name); {
+		case earlier == nil && member.Role == metadata.RoleReadReplica:
+			add(api.EventMembership, "join "+id, "%s is joining the cluster as a read replica", member.Name)
+		case earlier != nil && earlier.Role != member.Role && member.Role.IsVotingReplica():
+			add(api.EventMembership, "promote "+id, "%s is being promoted to a voting node", member.Name)
 		case earlier == nil:
 			add(api.EventMembership, "join "+id, "%s is joining the cluster", member.Name)
 		case earlier.CaughtUp && !member.CaughtUp && member.Role.IsVotingReplica():

@@ -68,7 +68,7 @@ func (o *oracle) checkFrameTime(previous api.Position, frame *logentry.Frame) {
 func (s *simulation) requireExpiry(version int) {
 	dueMillis, deadline := wallOrigin.Add(s.now).UnixMilli(), s.now+maxExpiryDelay
 	// Of two clocks that disagree, nothing shows which one is correct.
-	if len(s.state.Members) < 3 && s.oracle.clockFaults.node != nil {
+	if len(s.state.Members)-s.state.GetReadReplicas().Count() < 3 && s.oracle.clockFaults.node != nil {
 		return
 	}
 	for _, table := range s.state.ListClientTables() {

@@ -26,7 +26,7 @@ func (s *simulation) requireGroupFloor() {
 	if index < 0 || !s.isRecovered() {
 		return
 	}
-	isolated := s.listMembers(func(n *node) bool { return n.isDataNode() && n.group == s.findLeader().group })
+	isolated := s.listMembers(func(n *node) bool { return n.isVotingReplica() && n.group == s.findLeader().group })
 	s.random.Shuffle(len(isolated), func(i, j int) { isolated[i], isolated[j] = isolated[j], isolated[i] })
 	isolated = isolated[:(len(isolated)+1)/2]
 	if 2*len(isolated) >= s.state.GetVotingReplicas().Count() || s.meetsLogGrant(listSlots(isolated)) {

@@ -94,10 +94,13 @@ type clusterConfig struct {
 	startsOnPreviousRelease bool
 	// startsRestored bootstraps only a1, as a restore does. The other nodes start empty.
 	startsRestored bool
+	// readReplicaGroups holds the group of each founding read replica. changesRoles adds roleFaultKinds to the faults.
+	readReplicaGroups []string
+	changesRoles      bool
 }
 
 func (c *clusterConfig) listMembers() []metadata.Member {
-	members := c.topology.listMembers()
+	members := append(c.topology.listMembers(), c.listReadReplicas()...)
 	for i := 0; i < len(members) && len(c.colocatedNodes) > 0; i++ {
 		machine := members[i].Name
 		if slices.Contains(c.colocatedNodes, machine) {

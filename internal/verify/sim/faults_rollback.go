@@ -128,9 +128,9 @@ func (f *faultInjector) confineToMajority(targets []*node, duration time.Duratio
 	if f.random.drawBool(0.3) {
 		spared = nil
 	}
-	outsiders = f.listMembers(func(n *node) bool { return n.isDataNode() && !slices.Contains(targets, n) && n != spared })
+	outsiders = f.listMembers(func(n *node) bool { return n.isVotingReplica() && !slices.Contains(targets, n) && n != spared })
 	f.random.Shuffle(len(outsiders), func(i, j int) { outsiders[i], outsiders[j] = outsiders[j], outsiders[i] })
-	outsiders = outsiders[:min(len(outsiders), (len(f.state.Members)-1)/2)]
+	outsiders = outsiders[:min(len(outsiders), (len(f.listMembers((*node).mayVote))-1)/2)]
 	f.tracef("fault: cut off %v before a rollback of %v", outsiders, targets)
 	if f.random.drawBool(0.3) {
 		for _, outsider := range outsiders {
@@ -164,9 +164,9 @@ func (s *simulation) isImageRefuted(target *node, image *control.DiskInfo) bool 
 	})
 	// No member may have published the latest state yet.
 	for _, state := range append(slices.Collect(maps.Values(s.oracle.controlStates)), s.state) {
-		isOutside := func(n *node) bool { return state.FindMember(n.name) == nil }
+		isOutside := func(n *node) bool { return state.FindMember(n.name) == nil || state.GetReadReplicas().Contains(n.slot) }
 		members := slices.DeleteFunc(slices.Clone(refuting), isOutside)
-		if state.MembershipVersion >= image.Membership.Version && 2*len(members) <= len(state.Members)-1 {
+		if state.MembershipVersion >= image.Membership.Version && 2*len(members) <= len(state.Members)-1-state.GetReadReplicas().Without(target.slot).Count() {
 			return false
 		}
 	}

@@ -73,11 +73,15 @@ func (f *faultInjector) addMember(*node) {
 	}
 }
 
-func (f *faultInjector) removeMember(target *node) {
+func (f *faultInjector) toleratesRemoval(target *node) bool {
 	staying := f.listMembers(func(n *node) bool {
-		return n != target && !n.isRemovalRequested && !n.getMember().Adding && n.isDataNode()
+		return n != target && !n.isRemovalRequested && !n.getMember().Adding && n.isVotingReplica()
 	})
-	if len(staying) < 2 || target.isRemovalRequested || !f.toleratesLoss(nil, target) {
+	return len(staying) >= 2 && !target.isRemovalRequested && f.toleratesLoss(nil, target)
+}
+
+func (f *faultInjector) removeMember(target *node) {
+	if !f.toleratesRemoval(target) {
 		return
 	}
 	target.isRemovalRequested = true

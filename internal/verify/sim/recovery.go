@@ -188,6 +188,7 @@ func (s *simulation) runFinalRequests(version int) {
 	s.requireExpiry(version)
 	// The reads may have seen an expiry, which must be applied before the oracle can know of it.
 	s.requireAnswers(version, []api.Request{write})
+	s.requireReadReplicasToFollow(version)
 }
 
 func (s *simulation) areDropsApplied() bool {

@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"iter"
+	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -88,10 +91,38 @@ func (c ruleContext) listTargets(target string) (sets []api.NodeSet) {
 
 // canMinorityMeet reports whether a subset of nodes that is at most half of the cluster meets rule.
 func (c ruleContext) canMinorityMeet(rule string, nodes api.NodeSet) bool {
-	for subset := nodes; subset != 0; subset = (subset - 1) & nodes {
+	for subset := range c.scanSubsets(nodes, 0) {
 		if 2*subset.Count() <= c.cluster.Count() && c.isRuleMet(rule, subset, subset) {
 			return true
 		}
 	}
 	return false
+}
+
+// scanSubsets yields one of each kind of the nonempty subsets of nodes. A rule only counts nodes, so it cannot tell two
+// of one group apart, unless one is the leader. marked holds further nodes that the caller tells from the others.
+// Three groups of ten have some 2,400 kinds, and 2^30 subsets.
+func (c ruleContext) scanSubsets(nodes, marked api.NodeSet) iter.Seq[api.NodeSet] {
+	classes := []api.NodeSet{nodes}
+	for _, divider := range append(slices.Sorted(maps.Values(c.groups)), newNodeSet(c.leader), marked) {
+		var divided []api.NodeSet
+		for _, class := range classes {
+			divided = append(divided, class&divider, class&^divider)
+		}
+		classes = slices.DeleteFunc(divided, func(class api.NodeSet) bool { return class == 0 })
+	}
+	return func(yield func(api.NodeSet) bool) { extendSubset(0, classes, yield) }
+}
+
+// extendSubset yields subset with each number of the nodes of each of classes. It returns false once yield has.
+func extendSubset(subset api.NodeSet, classes []api.NodeSet, yield func(api.NodeSet) bool) bool {
+	if len(classes) == 0 {
+		return subset == 0 || yield(subset)
+	}
+	for chosen := classes[0]; chosen != 0; chosen &= chosen - 1 {
+		if !extendSubset(subset|chosen, classes[1:], yield) {
+			return false
+		}
+	}
+	return extendSubset(subset, classes[1:], yield)
 }

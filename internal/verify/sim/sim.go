@@ -42,6 +42,7 @@ const (
 	CheckerSnapshot        Checker = "snapshot"        // A snapshot is the state at its position, which respects real time.
 	CheckerSessionOrder    Checker = "session_order"   // A connection's pipelined requests use a key, and read, in order.
 	CheckerControlState    Checker = "control_state"   // All members agree on each version of the control state.
+	CheckerReadReplica     Checker = "read_replica"    // A read replica counts nowhere, and stores only committed frames.
 	CheckerDiskCheck       Checker = "disk_check"      // An intact disk passes the disk check.
 	CheckerProgress        Checker = "progress"        // The healed cluster recovers and answers.
 	CheckerCrash           Checker = "crash"           // No node panics or stops by itself.
@@ -89,6 +90,9 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	}
 	config.startsOnPreviousRelease = seed >= firstUpgradeSeed && seed%(2*upgradeSeedInterval) == 0
 	config.startsRestored = seed >= firstRestoredSeed && seed%restoredSeedInterval == 0
+	if seed >= firstReadReplicaSeed {
+		config.drawReadReplicas(seed, random)
+	}
 	s := newSimulation(config, random, trace)
 	s.upgrade = newUpgrade(seed)
 	s.runRandomScenario()

@@ -120,7 +120,7 @@ function renderSummary(status, sample) {
 
 /** @param {NodeStatus} node */
 function formatLag(node) {
-  if (node.role !== "data") return "-";
+  if (node.role === "witness") return "-";
   if (!node.lag_unknown) return formatMillis(node.lag_ms);
   return node.lag_ms > 0 ? `≥ ${formatMillis(node.lag_ms)}` : UNKNOWN;
 }
