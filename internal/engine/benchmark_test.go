@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	benchmarkGatewayCount = 8
+	maxBenchmarkGatewayCount = 200
 	// benchmarkSyncDelay stands for the replicas too, and keeps a realistic number of writes in flight.
 	benchmarkSyncDelay     = 4 * time.Millisecond
 	benchmarkBatchInterval = time.Millisecond
@@ -96,7 +96,7 @@ type benchmarkLeader struct {
 	loop                         *eventloop.Loop
 	engine                       *Engine
 	view                         metadata.View
-	inFlightCounts               [benchmarkGatewayCount]atomic.Int64
+	inFlightCounts               [maxBenchmarkGatewayCount]atomic.Int64
 	committedCount, refusedCount atomic.Int64
 	responses                    []api.Response
 	replies                      chan []byte
@@ -249,14 +249,17 @@ func (g *bookingGenerator) drawRequest() api.Request {
 // BenchmarkLeaderLoop reports the time that the leader's loop is busy for each write of the booking workload. The
 // allocations include those of the gateways. Run it with -benchtime 500000x.
 func BenchmarkLeaderLoop(b *testing.B) {
-	for _, writeRate := range []int{90_000, 250_000, 1_000_000} {
-		b.Run(fmt.Sprint("rate=", writeRate), func(b *testing.B) {
+	for _, load := range []struct{ gatewayCount, writeRate int }{
+		{8, 30_000}, {maxBenchmarkGatewayCount, 30_000}, {8, 90_000}, {maxBenchmarkGatewayCount, 90_000},
+		{8, 250_000}, {8, 1_000_000},
+	} {
+		b.Run(fmt.Sprintf("gateways=%d/rate=%d", load.gatewayCount, load.writeRate), func(b *testing.B) {
 			l := startBenchmarkLeader(b)
 			b.ReportAllocs()
 			var gateways sync.WaitGroup
-			writeCount := b.N/benchmarkGatewayCount + 1
-			for shard := range uint8(benchmarkGatewayCount) {
-				gateways.Go(func() { l.runGateway(shard, writeCount, writeRate/benchmarkGatewayCount) })
+			writeCount := b.N/load.gatewayCount + 1
+			for shard := range uint8(load.gatewayCount) {
+				gateways.Go(func() { l.runGateway(shard, writeCount, load.writeRate/load.gatewayCount) })
 			}
 			gateways.Wait()
 			require.Zero(b, l.refusedCount.Load())

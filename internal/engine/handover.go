@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -222,10 +221,7 @@ func (l *leader) selectSuccessors(now host.Time) api.NodeSet {
 
 func (l *leader) isDrained() bool {
 	successor, lastIndex := l.handover.successor, l.batcher.lastIndex
-	if slices.ContainsFunc(l.streams.ready, (*stream).hasUnsentResponses) {
-		return false
-	}
-	return l.tracker.IsResolvedThrough(lastIndex) &&
+	return l.streams.isDrained() && l.tracker.IsResolvedThrough(lastIndex) &&
 		(successor == api.NoNode || l.progress.Durable[successor] == lastIndex)
 }
 

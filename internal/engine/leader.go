@@ -116,7 +116,6 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor,
 		config.Options.MaxOverlayBytes)
 	l.issuer.SpareRate = config.Options.SpareRate
-	l.issuer.MinBatchInterval = config.Options.MinBatchInterval
 	l.sequencer.Administer = l.administer
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
@@ -219,10 +218,10 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	l.runPeriodicChecks(now)
 
 	l.advanceCredits(now)
-	deadline = min(deadline, l.sendReplies(now, hasLease, isSequencing))
+	l.sendReplies(now, hasLease)
 	deadline = min(deadline, l.advanceRounds(now))
 	l.recipients.advance(now, l.grants.GetReleasedIndex())
-	l.streams.removeIdle(now, l.grants.SafeIndex)
+	l.streams.removeIdle(now)
 
 	if l.tracker.WaitingCount > 0 || !l.isServing || l.handover != nil || l.streams.hasOpenBatches() {
 		deadline = min(deadline, now+busyTickInterval)
@@ -263,11 +262,9 @@ func (l *leader) advanceTransactions(now host.Time, visibleIndex uint64, isSeque
 	return deadline
 }
 
-// sendReplies visits the streams that have work. Under load, a stream's credits set an interval between its replies. A
-// handover ignores that interval, because the responses would not outlast it.
-func (l *leader) sendReplies(now host.Time, hasLease, isSequencing bool) (deadline host.Time) {
+// sendReplies visits the streams that have work. Replies need no timer, because confirmations arrive once for each frame.
+func (l *leader) sendReplies(now host.Time, hasLease bool) {
 	e := l.engine
-	deadline = math.MaxInt64
 	contact := l.describeContact(now)
 	unixMillis := e.readClusterTime(now)
 	l.names.setState(e.view.State)
@@ -275,14 +272,6 @@ func (l *leader) sendReplies(now host.Time, hasLease, isSequencing bool) (deadli
 		s.reply.Contact = contact
 		s.reply.NodeNames = l.names.selectForStream(s)
 		s.refuseExpired(now)
-		if dueAt := s.flushedAt + s.credits.BatchInterval; now < dueAt && isSequencing {
-			deadline = min(deadline, dueAt)
-			s.hasDelayedResponses = len(s.reply.Responses) > 0 || s.gate.hasResponses()
-			continue
-		}
-		if s.hasDelayedResponses && !hasLease {
-			continue
-		}
 		// A gateway resends its backlog on the first reply. Until the epoch has started, that would only queue.
 		if l.isServing || now-l.electedAt > firstReplyTimeout {
 			l.holdUnrecorded(now, s, hasLease)
@@ -290,7 +279,6 @@ func (l *leader) sendReplies(now host.Time, hasLease, isSequencing bool) (deadli
 			e.flushStream(now, s, unixMillis)
 		}
 	}
-	return deadline
 }
 
 // findCommitIndex keeps a store from skipping an entry whose record can vanish unnoticed. While one of two data nodes

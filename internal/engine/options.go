@@ -28,9 +28,8 @@ type Options struct {
 	SpillBytes int
 	// MaxUnreplicatedBytes of log above the safe index make the leader refuse writes.
 	MaxUnreplicatedBytes int
-	// SpareRate, in cost per second, is divided between the active users. Only the simulator sets MinBatchInterval.
-	SpareRate        uint64
-	MinBatchInterval time.Duration
+	// SpareRate, in cost per second, is divided between the active users.
+	SpareRate uint64
 	// StalledDiskTimeout is how long one log write may take before the leader resigns.
 	StalledDiskTimeout time.Duration
 	// TrustClocks answers default reads and accepts writes under a table grant on the lease alone, and STALE reads by

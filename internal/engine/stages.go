@@ -6,7 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// This file feeds each stream's stages.Timeline, which affects no decision.
+// This file feeds each stream's stages.Timeline, which affects no decision, and wakes the parked streams.
 
 // recordArrival follows the acceptance of batch.
 func (l *leader) recordArrival(from api.NodeID, batch *forward.RequestBatch) {
@@ -31,8 +31,9 @@ func (l *leader) recordSequencing(s *stream, start host.Time) host.Time {
 
 // recordProgress runs after the batcher's turn, and before replies are sent.
 func (l *leader) recordProgress() {
-	now := l.engine.host.Now()
+	now, framedIndex, safeIndex := l.engine.host.Now(), l.engine.log.Last.Index, l.grants.SafeIndex
+	l.streams.setProgress(now, streamProgress{l.proof, framedIndex, safeIndex, l.grants.NeedsTableGrant()})
 	for _, s := range l.streams.ready {
-		s.timeline.MarkProgress(l.engine.log.Last.Index, l.grants.SafeIndex, now)
+		s.timeline.MarkProgress(framedIndex, safeIndex, now)
 	}
 }

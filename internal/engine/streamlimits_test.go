@@ -42,7 +42,7 @@ func (f *routerFixture) sendRequests(id forward.StreamID, deferralCount uint64, 
 		f.jobs = nil
 	}
 	s.reply.Responses = nil
-	set.removeIdle(f.Time, 0)
+	set.removeIdle(f.Time)
 	return true
 }
 

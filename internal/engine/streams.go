@@ -32,9 +32,9 @@ type stream struct {
 	node api.NodeID
 	// user sent the last batch with a request. A router's stream has only one.
 	user string
-	// isReady says that the stream is in set.ready, as it was last at visitedAt.
-	isReady   bool
-	visitedAt host.Time
+	// isReady says that the stream is in set.ready, as it was last at visitedAt, and isParked that it is in set.parked.
+	isReady, isParked bool
+	visitedAt         host.Time
 	// lastIndex was the end of the log when a batch was last sequenced.
 	lastIndex uint64
 	// weakIndex is txn.Sequencer.WeakIndex of this stream's writes.
@@ -60,9 +60,6 @@ type stream struct {
 	isReplyDue bool
 	// stateVersion is that of the last request batch.
 	stateVersion uint64
-	flushedAt    host.Time
-	// hasDelayedResponses says that reply or gate has responses of a paced pass. They too leave only under the lease.
-	hasDelayedResponses bool
 	// isReplaced says that the stream has ended: it accepts no batch, and its responses are discarded.
 	isReplaced bool
 	unrecorded unrecordedReceipts
@@ -183,13 +180,11 @@ func (e *Engine) flushStream(now host.Time, s *stream, unixMillis int64) {
 			size += forward.EstimateResponseSize(response)
 		}
 		reply.Sequence++
-		s.flushedAt = now
 		reply.Credits = s.credits.TakeCredits()
 		batch := reply.TakeResponses(count)
 		batch.Runs = s.timeline.AppendRuns(nil, batch.Responses, e.host.Now())
 		e.sendReplyBatch(s.node, batch)
 	}
-	s.hasDelayedResponses = false
 }
 
 // sendReplyBatch takes ownership of batch. node is the one that has sent the stream's requests.

@@ -181,7 +181,6 @@ func TestBatchOfReplacedStreamIsDiscarded(t *testing.T) {
 	require.True(t, accept(2, 2))
 }
 
-// The batch interval of the stream's credits can delay a response beyond the pass that has produced it.
 func TestHandoverWaitsForUnsentResponses(t *testing.T) {
 	f := newLeaderFixture(t)
 	f.leader.handover = &handover{successor: api.NoNode}

@@ -29,13 +29,25 @@ func newGatewayKey(from api.NodeID, id forward.StreamID) gatewayKey {
 // streamSet holds the newest stream of each gateway. The zero value is ready.
 type streamSet struct {
 	byGateway map[gatewayKey]*stream
-	// ready holds the streams that a pass visits: those with a batch, a response or an entry that is not safe.
-	ready    []*stream
+	// ready holds the streams that each pass visits: those with a batch, or a response that may leave. A stream whose
+	// writes wait for their scope is in no list, because the tracker's response makes it ready.
+	ready []*stream
+	// parked holds those that wait for the progress of the log or for a proof of the epoch. They are visited only when
+	// progress changes, which is a few times for each frame, however many batches arrive. A stream can be in both lists.
+	parked   []*stream
+	progress streamProgress
 	expireAt host.Time
 	// ended holds the streams that have ended, until their waiters are dropped.
 	ended []*stream
 	// deferralBytes counts the deferrals that routers have not acknowledged.
 	deferralBytes fairshare.Accounts
+}
+
+// streamProgress is everything that a parked stream waits for.
+type streamProgress struct {
+	proof                  epochProof
+	framedIndex, safeIndex uint64
+	needsTableGrant        bool
 }
 
 // maxDeferralBytes is the limit of streamSet.deferralBytes. One user may hold two thirds of it.
@@ -95,20 +107,49 @@ func (s *stream) markReady() {
 }
 
 func (s *stream) hasUnsentResponses() bool {
-	return len(s.reply.Responses) > 0 || s.gate.hasResponses() || len(s.unrecorded.responses) > 0 ||
-		s.reply.UnconfirmedTag != 0 || s.mirror.sentSequence > s.reply.Retention.MirroredSequence
+	return len(s.reply.Responses) > 0 || len(s.unrecorded.responses) > 0 ||
+		s.mirror.sentSequence > s.reply.Retention.MirroredSequence
+}
+
+func (s *stream) awaitsProof() bool { return s.gate.hasResponses() || s.reply.UnconfirmedTag != 0 }
+
+// setProgress precedes the replies of a pass, and makes the parked streams ready that progress concerns.
+func (set *streamSet) setProgress(now host.Time, progress streamProgress) {
+	previous := set.progress
+	if progress == previous {
+		return
+	}
+	set.progress = progress
+	set.parked = slices.DeleteFunc(set.parked, func(s *stream) bool {
+		s.timeline.MarkProgress(progress.framedIndex, progress.safeIndex, now)
+		// holdUnrecorded records the gateway of a weak write together with its grant.
+		needsRecord := progress.needsTableGrant && !previous.needsTableGrant && s.weakIndex > progress.safeIndex
+		if !s.isReplaced && (needsRecord || (s.awaitsProof() && progress.proof != previous.proof)) {
+			s.markReady()
+		}
+		s.isParked = s.needsProgress()
+		return !s.isParked
+	})
+}
+
+func (s *stream) needsProgress() bool {
+	return !s.isReplaced && (s.awaitsProof() || s.lastIndex > s.set.progress.safeIndex)
 }
 
 // removeIdle follows the replies of a pass.
-func (set *streamSet) removeIdle(now host.Time, safeIndex uint64) {
+func (set *streamSet) removeIdle(now host.Time) {
 	set.ready = slices.DeleteFunc(set.ready, func(s *stream) bool {
-		s.isReady = s.isReplyDue || s.hasUnsentResponses() || s.batches.Len() > 0 || s.lastIndex > safeIndex
+		s.isReady = s.isReplyDue || s.hasUnsentResponses() || s.batches.Len() > 0
 		s.visitedAt = now
 		if !s.chargeDeferrals() {
 			set.endStream(s) // The gateway's next batch gets the reset.
 			s.isReady = false
 		}
-		if !s.isReady && s.reply.Stream.Router != 0 && cap(s.reply.Responses) > maxIdleResponseCount {
+		if !s.isParked && s.needsProgress() {
+			s.isParked = true
+			set.parked = append(set.parked, s)
+		}
+		if !s.isReady && !s.isParked && s.reply.Stream.Router != 0 && cap(s.reply.Responses) > maxIdleResponseCount {
 			s.reply.Responses = nil
 		}
 		return !s.isReady
@@ -118,12 +159,18 @@ func (set *streamSet) removeIdle(now host.Time, safeIndex uint64) {
 	}
 	set.expireAt = now + forward.RouterStreamTimeout
 	maps.DeleteFunc(set.byGateway, func(key gatewayKey, s *stream) bool {
-		isExpired := key.router != 0 && now-s.visitedAt > forward.RouterStreamTimeout
+		isExpired := key.router != 0 && !s.isParked && now-s.visitedAt > forward.RouterStreamTimeout
 		if isExpired {
 			set.endStream(s)
 		}
 		return isExpired
 	})
+}
+
+// isDrained reports whether every response has been sent.
+func (set *streamSet) isDrained() bool {
+	isBlocking := func(s *stream) bool { return !s.isReplaced && (s.hasUnsentResponses() || s.awaitsProof()) }
+	return !slices.ContainsFunc(set.ready, isBlocking) && !slices.ContainsFunc(set.parked, isBlocking)
 }
 
 func (set *streamSet) hasOpenBatches() bool {

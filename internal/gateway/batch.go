@@ -54,9 +54,6 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 		return deadline
 	}
 	pacedUntil := g.getPacingDeadline(now)
-	if g.credits != nil {
-		pacedUntil = max(pacedUntil, s.sentAt+g.credits.BatchInterval)
-	}
 	// The calls of blocked sessions are no reason to send early.
 	if now < pacedUntil && (g.queues.unpipelinedBytes < pacingBytes || g.queues.blocked.Len() > 0) {
 		return pacedUntil

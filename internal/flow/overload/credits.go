@@ -23,11 +23,6 @@ const (
 	maxLoopDelay, maxLoopPressure = MaxServiceTime / 4, 0.5
 	// A user is active on a stream for activeIssueCount computations after its last request.
 	activeIssueCount = 40
-	// A batch and its reply cost the leader about as much as ten writes. So each of a user's busy streams beyond
-	// unpacedStreamCount adds intervalPerStream to Credits.BatchInterval. See journal/router-gateway.md.
-	unpacedStreamCount = 16
-	intervalPerStream  = 80 * time.Microsecond
-	maxBatchInterval   = 20 * time.Millisecond
 )
 
 // Credits is what the leader allows one gateway. Each user may have in flight what the cluster serves in ServiceTime,
@@ -38,8 +33,6 @@ type Credits struct {
 	Users       []UserCredit
 	// NewUserRate is the spare rate of a user who is not in Users.
 	NewUserRate uint64
-	// BatchInterval is the minimum time between the stream's batches, in each direction.
-	BatchInterval time.Duration
 }
 
 // UserCredit is one user's part of Credits.
@@ -66,8 +59,6 @@ type Recipient struct {
 	users []activeUser
 	// unsent is nil if the stream has the newest credits.
 	unsent *Credits
-	// BatchInterval is copied from the newest credits.
-	BatchInterval time.Duration
 }
 
 type activeUser struct {
@@ -97,8 +88,6 @@ func (r *Recipient) TakeCredits() *Credits {
 type Issuer struct {
 	// SpareRate is divided equally between the active users, and each user's part between that user's streams.
 	SpareRate uint64
-	// MinBatchInterval is 0 except in the simulator, which has too few streams for any other BatchInterval.
-	MinBatchInterval time.Duration
 
 	issueAt host.Time
 	// minLoopDelay is the lowest since the last computation, so a queue that empties is no pressure.
@@ -128,38 +117,19 @@ func (i *Issuer) IssueCredits(now host.Time, debt float64, recipients iter.Seq[*
 	i.minLoopDelay = math.MaxInt64
 	serviceTime := time.Duration(float64(MaxServiceTime) * math.Exp2(-halvingCount*i.pressure))
 
-	// A busy stream has had a request since the last computation.
-	streamCounts, busyCounts := map[string]uint64{}, map[string]int{}
+	streamCounts := map[string]uint64{}
 	for r := range recipients {
 		r.users = slices.DeleteFunc(r.users, func(u activeUser) bool { return u.idleCount >= activeIssueCount })
 		for index := range r.users {
-			if r.users[index].idleCount == 0 {
-				busyCounts[r.users[index].name]++
-			}
 			r.users[index].idleCount++
 			streamCounts[r.users[index].name]++
 		}
 	}
 	userCount := uint64(len(streamCounts))
 	for r := range recipients {
-		r.BatchInterval = max(r.computeBatchInterval(busyCounts), i.MinBatchInterval)
-		r.unsent = &Credits{
-			ServiceTime: serviceTime, NewUserRate: i.SpareRate / (userCount + 1), BatchInterval: r.BatchInterval,
-		}
+		r.unsent = &Credits{ServiceTime: serviceTime, NewUserRate: i.SpareRate / (userCount + 1)}
 		for _, u := range r.users {
 			r.unsent.Users = append(r.unsent.Users, UserCredit{u.name, i.SpareRate / userCount / streamCounts[u.name]})
 		}
 	}
-}
-
-// computeBatchInterval follows the stream's user with the fewest busy streams, so that no user slows another.
-func (r *Recipient) computeBatchInterval(busyCounts map[string]int) time.Duration {
-	if len(r.users) == 0 {
-		return 0
-	}
-	busyCount := math.MaxInt
-	for _, u := range r.users {
-		busyCount = min(busyCount, busyCounts[u.name])
-	}
-	return min(time.Duration(max(busyCount-unpacedStreamCount, 0))*intervalPerStream, maxBatchInterval)
 }

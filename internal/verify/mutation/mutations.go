@@ -127,7 +127,6 @@ var mutations = []mutation{
 	forceCondition("earlier_grants_stay_open", "metadata/epoch.go", "g.Epoch == s.Epoch || command.CloseEarlier"),
 
 	// Lease and failover.
-	disableCondition("paced_reply_needs_lease", "engine/leader.go", "s.hasDelayedResponses && !hasLease"),
 	forceCondition("lease_check", "engine/leader.go", "now < l.engine.view.LeaseUntil"),
 	{"lease_drift_margin", "control/lease.go", "leasePercent = 80", "leasePercent = 100"},
 	{"promise_never_shortens", "control/detector.go", "max(d.promisedUntil, d.now+d.limitLease(heartbeat))", "d.now + d.limitLease(heartbeat)"},

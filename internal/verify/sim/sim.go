@@ -75,7 +75,7 @@ type Result struct {
 	EventCounts map[string]int
 }
 
-// From firstPacedSeed on, one seed in pacedSeedInterval paces its streams. The recorded seeds are lower.
+// From firstPacedSeed on, one seed in pacedSeedInterval has a long batch interval. The recorded seeds are lower.
 const firstPacedSeed, pacedSeedInterval = 30_000_000, 3
 
 // From firstRestoredSeed on, one seed in restoredSeedInterval starts as a restored cluster.
@@ -86,7 +86,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	random := newRandomSource(seed)
 	config := drawClusterConfig(random)
 	if seed >= firstPacedSeed && seed%pacedSeedInterval == 0 {
-		config.engine.MinBatchInterval = drawElement(random, 2*time.Millisecond, 20*time.Millisecond)
+		config.engine.BatchInterval = drawElement(random, 2*time.Millisecond, 20*time.Millisecond)
 	}
 	config.startsOnPreviousRelease = seed >= firstUpgradeSeed && seed%(2*upgradeSeedInterval) == 0
 	config.startsRestored = seed >= firstRestoredSeed && seed%restoredSeedInterval == 0
