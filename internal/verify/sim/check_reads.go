@@ -35,7 +35,7 @@ func (o *serialOrder) listObservedRows(c *call) map[tableKey]row {
 	}
 	request, response := &c.Request, &c.Response
 	if response.Found {
-		observed[tableKey{string(request.Table), string(request.Key)}] = row{string(response.Value), response.Version}
+		observed[tableKey{string(request.Table), string(request.Key)}] = row{decodeValue(response.Value), response.Version}
 	}
 	for i, returned := range response.Rows {
 		key := tableKey{string(request.Table), string(returned.Key)}
@@ -43,7 +43,7 @@ func (o *serialOrder) listObservedRows(c *call) map[tableKey]row {
 		if i >= request.Limit || !isOrdered || !coversKey(c, key) || observed[key] != (row{}) {
 			o.fail(CheckerSerializability, "%v: row %d is repeated, out of order, or beyond the span or the limit", c, i)
 		}
-		observed[key] = row{string(returned.Value), returned.Version}
+		observed[key] = row{decodeValue(returned.Value), returned.Version}
 	}
 	return observed
 }
@@ -60,7 +60,7 @@ func (o *serialOrder) listLostRows(c *call, key tableKey) (rows []row) {
 			case keyWrite.Delete:
 				rows = append(rows, row{})
 			default:
-				rows = append(rows, row{string(keyWrite.Value), write.version})
+				rows = append(rows, row{decodeValue(keyWrite.Value), write.version})
 			}
 		}
 	}

@@ -110,7 +110,7 @@ func (o *serialOrder) replayExpiry(write *loggedWrite) {
 	for i := range write.entry.Writes {
 		key := o.getWrittenKey(&write.entry.Writes[i])
 		current := o.model.getState(key, write.rank)
-		if deleted := &write.entry.Writes[i]; !deleted.IsExpiry() || string(deleted.Value) != current.value {
+		if deleted := &write.entry.Writes[i]; !deleted.IsExpiry() || decodeValue(deleted.Value) != current.value {
 			o.fail(CheckerSerializability,
 				"entry %v expires %v with the value %.40q and the expiry time %d, but its state is %v",
 				write.version, key, deleted.Value, deleted.ExpiresAt, current.row)
@@ -153,7 +153,8 @@ func (o *serialOrder) replayTransaction(write *loggedWrite) {
 }
 
 func readsKey(operation api.Operation) bool {
-	return operation.Kind == api.OpAdd || operation.Condition != api.Unconditional
+	return operation.Kind == api.OpAdd || operation.Kind == api.OpPatch || operation.Condition != api.Unconditional ||
+		len(operation.FieldConditions) > 0
 }
 
 // checkReplica compares every row of n's store with the model at the store's applied index.
@@ -176,7 +177,7 @@ func (o *serialOrder) checkReplica(n *node) {
 			continue // Only a leader logs the drop.
 		}
 		err = errors.Join(err, snapshot.Scan(id, func(key []byte, value storedvalue.Value) error {
-			actual[tableKey{table.Name, string(key)}] = row{string(value.Data), value.Version}
+			actual[tableKey{table.Name, string(key)}] = row{decodeValue(value.Data), value.Version}
 			return nil
 		}))
 	}

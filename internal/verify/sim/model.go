@@ -73,9 +73,19 @@ func (m model) evaluateWithRows(c *call, rank int, version api.Position, rows ma
 			(operation.Condition == api.IfVersion && (!exists || current.version != operation.Version)) {
 			return nil
 		}
+		patched, isApplied := "", true
+		if operation.Kind == api.OpPatch || len(operation.FieldConditions) > 0 {
+			patched, isApplied = evaluateDocument(operation, current.value)
+		}
+		if !isApplied {
+			return nil
+		}
 		switch operation.Kind {
-		case api.OpPut:
+		case api.OpPut, api.OpPatch:
 			next := keyState{row: row{string(operation.Value), version}}
+			if operation.Kind == api.OpPatch {
+				next.value, next.expiresAfter = patched, current.expiresAfter
+			}
 			if operation.TTLSeconds != 0 {
 				// Expiry times are truncated to milliseconds, and two leaders' wall clocks may differ.
 				next.expiresAfter = c.invokedAt + time.Duration(operation.TTLSeconds)*time.Second - maxWallSkew - time.Millisecond

@@ -95,11 +95,11 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	}
 	s := newSimulation(config, random, trace)
 	s.upgrade = newUpgrade(seed)
-	s.runRandomScenario()
+	clients := newWorkload(s)
+	clients.drawDocumentShare(seed)
+	s.runRandomFaults(clients)
 	return Result{seed, s.failure, s.isFullyChecked, s.digest, s.now, len(s.oracle.calls), s.eventCounts}
 }
-
-func (s *simulation) runRandomScenario() { s.runRandomFaults(newWorkload(s)) }
 
 func (s *simulation) runRandomFaults(clients *workload) {
 	defer func() {

@@ -99,7 +99,7 @@ func formatOperation(operation *api.Operation) string {
 	text := fmt.Sprintf("%s %s/%s", operation.Kind.Properties().Name, operation.Table,
 		operation.Key)
 	switch {
-	case operation.Kind == api.OpPut:
+	case operation.Kind == api.OpPut || operation.Kind == api.OpPatch:
 		text += " " + string(operation.Value)
 	case operation.Kind == api.OpAdd && operation.Min == math.MinInt64:
 		text += fmt.Sprintf(" %d", operation.Delta)
@@ -109,7 +109,7 @@ func formatOperation(operation *api.Operation) string {
 	if operation.TTLSeconds != 0 {
 		text += fmt.Sprintf(" TTL %d", operation.TTLSeconds)
 	}
-	return text + [...]string{"", " IFABSENT", " IFVERSION " +
+	return text + formatFieldConditions(operation) + [...]string{"", " IFABSENT", " IFVERSION " +
 		operation.Version.String(), " IFEXISTS"}[operation.Condition]
 }
 
@@ -164,11 +164,11 @@ func formatResponse(response *api.Response) string {
 		return fmt.Sprintf("receipt %v %s confirmed_by=%b results=%v replayed=%t",
 			receipt.Position, receipt.Rule, receipt.ConfirmedBy, receipt.Results, receipt.Replayed)
 	case response.Kind == api.KindGet:
-		return fmt.Sprintf("found=%t %s@%v in_doubt=%t", response.Found, response.Value, response.Version, response.InDoubt)
+		return fmt.Sprintf("found=%t %s@%v in_doubt=%t", response.Found, decodeValue(response.Value), response.Version, response.InDoubt)
 	case response.Kind == api.KindRange:
 		var rows []string
 		for _, returned := range response.Rows {
-			rows = append(rows, fmt.Sprintf("%s=%s@%v", returned.Key, returned.Value, returned.Version))
+			rows = append(rows, fmt.Sprintf("%s=%s@%v", returned.Key, decodeValue(returned.Value), returned.Version))
 		}
 		return fmt.Sprintf("rows=%s next=%q in_doubt=%t", rows, response.Next, response.InDoubt)
 	case response.Kind == api.KindOutcome || response.Kind == api.KindCancel:

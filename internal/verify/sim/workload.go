@@ -26,7 +26,9 @@ type workload struct {
 	blindProbability float64
 	// paddingBytes enlarges some values, so that frames are compressed or encoded by a worker.
 	paddingBytes int
-	isStopped    bool
+	// documentProbability is the share of operations that documents.go changes.
+	documentProbability float64
+	isStopped           bool
 
 	serial int64
 	// The remaining fields hold what the clients have learned, oldest first.
@@ -196,7 +198,11 @@ func (w *workload) drawWrite() api.Request {
 	// Only a blind write without an ID, or with SINCE, can enter a fenced table.
 	w.addIdentity(&request, w.random.drawBool(0.8) && (!isBlind || w.random.drawBool(0.5)))
 	for range drawElement(w.random, 1, 1, 1, 2, 3) {
-		request.Operations = append(request.Operations, w.drawOperation(isBlind))
+		operation := w.drawOperation(isBlind)
+		if w.documentProbability > 0 && w.random.drawBool(w.documentProbability) {
+			w.drawDocumentOperation(&operation, isBlind)
+		}
+		request.Operations = append(request.Operations, operation)
 	}
 	return request
 }
