@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"runtime"
@@ -10,16 +9,12 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/base/sleep"
-	"github.com/tervola/quorate/internal/node/config"
 )
 
 // A collection slows a busy process for 20 to 30 ms, whatever the amount of garbage. So a server does not collect by
 // GOGC, but as rarely as its memory limit allows, unless that is rare enough anyway. It starts each collection before
 // the runtime would, so no goroutine has to assist. See journal/garbage-collection.md.
 const (
-	// targetHeapBytes and the store's default caches and buffers, which are outside the Go heap, sum to less than 4 GiB.
-	// The target is also at most a quarter of the memory.
-	targetHeapBytes = 2304 << 20
 	// minCollectionInterval keeps collections well below 1% of the time. A longer one costs a replica's memory.
 	minCollectionInterval = 10 * time.Second
 	// After maxCollectionInterval, the process is nearly idle, and returns its free memory to the system.
@@ -35,13 +30,12 @@ type collector struct {
 	getLimit      func(liveBytes int64) int64
 }
 
-// newNodeCollector keeps Go's soft memory limit at the target, but well above the live heap. Under a fixed limit, a
-// node whose queues are full would collect continuously, just when it is short of CPU.
-func newNodeCollector(headroomBytes int64) collector {
-	heapBytes := min(targetHeapBytes, cmp.Or(config.GetMemoryBytes()/4, targetHeapBytes))
-	minGarbageBytes := min(headroomBytes, heapBytes)
+// newNodeCollector keeps Go's soft memory limit at heapBytes, but well above the live heap. Under a fixed limit, a
+// node whose queues are full would collect continuously, just when it is short of CPU. The distance does not grow with the
+// live heap, most of which is then the value log's block indexes, which cost a collection nothing.
+func newNodeCollector(heapBytes, headroomBytes int64) collector {
 	return collector{
-		headroomBytes, func(liveBytes int64) int64 { return max(heapBytes, liveBytes+max(liveBytes/2, minGarbageBytes)) },
+		min(headroomBytes, heapBytes/2), func(liveBytes int64) int64 { return max(heapBytes, liveBytes+heapBytes/2) },
 	}
 }
 

@@ -44,7 +44,8 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	if c.Supervised {
 		go exitWithSupervisor()
 	}
-	go newNodeCollector(int64(tuning.GCHeadroom)).run(ctx)
+	budget := tuning.GetMemoryBudget()
+	go newNodeCollector(budget.HeapBytes, int64(tuning.GCHeadroom)).run(ctx)
 	storeOptions := tuning.GetStoreOptions()
 	storeOptions.CancelOpen = ctx.Done()
 	return node.Run(ctx, node.Options{
@@ -56,6 +57,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 		Control: tuning.GetControlOptions(),
 		Log:     wal.Options{Buffered: tuning.BufferedLog},
 		Store:   storeOptions,
+		Memory:  budget,
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/memory"
 	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/wal"
@@ -54,6 +55,8 @@ type Options struct {
 	FeedArchive *archive.Archive
 	Version     string
 	Logger      *slog.Logger
+	// Memory sizes the queues of clients, and the node refuses writes before it is used up. The zero value does neither.
+	Memory memory.Budget
 
 	// Engine starts from engine.DefaultOptions. A zero value of the other three selects their defaults.
 	Engine  engine.Options

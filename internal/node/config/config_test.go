@@ -34,7 +34,9 @@ func TestDefaultsAndEquivalentSpellings(t *testing.T) {
 	expected, err := config.Parse([]byte(oneNode))
 	require.NoError(t, err)
 	require.Equal(t, "127.0.0.1:7400", expected.Nodes[0].ClientAddress)
-	require.Equal(t, engine.DefaultOptions(), expected.Tuning.GetEngineOptions())
+	fullSize := expected.Tuning
+	fullSize.Memory = 8 << 30
+	require.Equal(t, engine.DefaultOptions(), fullSize.GetEngineOptions())
 	respelled, err := config.Parse(
 		[]byte("\ufeff" + strings.NewReplacer("\n", "\r\n\r\n", "name", "NAME", "node", "Node").Replace(oneNode)))
 	require.NoError(t, err)
@@ -91,6 +93,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 func TestSettingsOverrideTuning(t *testing.T) {
 	tuning, expected := config.NewDefaultTuning(), engine.DefaultOptions()
 	require.NoError(t, tuning.ApplySettings([]string{
+		"memory=8GiB",
 		"relay=true", "log_retention=10MB", "batch_interval=2ms", "compression=ZSTD", "monitor_policy=timeout",
 	}))
 	expected.Replication.SeparatesGroups = true
@@ -121,4 +124,20 @@ func FuzzParse(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, cluster, decoded)
 	})
+}
+
+func TestSettingsShareOneMemoryBudget(t *testing.T) {
+	tuning := config.NewDefaultTuning()
+	require.NoError(t, tuning.ApplySettings([]string{"memory=1GiB"}))
+	defaults := tuning.GetStoreOptions()
+	require.EqualValues(t, 16<<20, defaults.RequestIDMemoryBytes)
+	require.Equal(t, 64<<20, tuning.GetEngineOptions().MaxOverlayBytes)
+	require.NoError(t, tuning.ApplySettings([]string{"request_id_memory=0"}))
+	require.Zero(t, tuning.GetStoreOptions().RequestIDMemoryBytes)
+	require.Equal(t, defaults.IndexBytes+16<<20, tuning.GetStoreOptions().IndexBytes)
+	require.ErrorContains(t, tuning.ApplySettings([]string{"memory=64MiB"}), "memory is 64MiB, expected 256MiB to")
+
+	parsed, err := config.Parse([]byte(oneNode + "\n[tuning]\nrequest_id_memory = 0\n"))
+	require.NoError(t, err)
+	require.Zero(t, parsed.Tuning.GetStoreOptions().RequestIDMemoryBytes)
 }

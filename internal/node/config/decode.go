@@ -105,6 +105,10 @@ func (t *Tuning) setText(key, text string) error {
 		if !strings.EqualFold(name, key) {
 			continue
 		}
+		if value.Kind() == reflect.Pointer { // A pointer distinguishes an absent key from its zero value.
+			value.Set(reflect.New(field.Type.Elem()))
+			value = value.Elem()
+		}
 		if err := decodeText(text, value.Addr().Interface()); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}

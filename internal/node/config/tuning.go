@@ -16,12 +16,14 @@ import (
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/node/memory"
 	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
 // Tuning is the [tuning] table. docs/reference/configuration.md describes each key.
 type Tuning struct {
+	Memory             OptionalSize       `toml:"memory,omitempty"`
 	BlockCache         OptionalSize       `toml:"block_cache,omitempty"`
 	RowCache           OptionalSize       `toml:"row_cache,omitempty"`
 	WriteBuffer        OptionalSize       `toml:"write_buffer,omitempty"`
@@ -29,7 +31,7 @@ type Tuning struct {
 	LogRetention       ByteSize           `toml:"log_retention"`
 	Archive            string             `toml:"archive,omitempty"`
 	RequestIDRetention Duration           `toml:"request_id_retention"`
-	RequestIDMemory    ByteSize           `toml:"request_id_memory"`
+	RequestIDMemory    *ByteSize          `toml:"request_id_memory,omitempty"`
 	AccessTimeout      Duration           `toml:"access_timeout,omitempty"`
 	BufferedLog        bool               `toml:"buffered_log"`
 	DiskReserve        OptionalSize       `toml:"disk_reserve,omitempty"`
@@ -60,7 +62,7 @@ func NewDefaultTuning() Tuning {
 		MaxUnreplicated: ByteSize(options.MaxUnreplicatedBytes),
 		BatchInterval:   Duration{options.BatchInterval}, Compression: compressionNames[options.Compression],
 		Lease: Duration{control.Options{}.WithDefaults().Lease}, RequestIDRetention: Duration{api.RequestIDRetention},
-		RequestIDMemory: api.RequestIDMemoryBytes, AutoHandover: true,
+		AutoHandover: true,
 	}
 }
 
@@ -88,13 +90,14 @@ func (t *Tuning) validateRanges() error {
 	}
 	const unlimited = 1 << 50
 	return cmp.Or(
+		checkRange("memory", cmp.Or(t.Memory, memory.MinBytes), memory.MinBytes, unlimited),
 		checkRange("block_cache", cmp.Or(t.BlockCache, 1<<20), 1<<20, 1<<40),
 		checkRange("row_cache", cmp.Or(t.RowCache, 32<<20), 32<<20, 1<<40),
 		checkRange("write_buffer", cmp.Or(t.WriteBuffer, 1<<20), 1<<20, 1<<30),
 		checkRange("gc_headroom", t.GCHeadroom, 0, 8<<30),
 		checkRange("log_retention", t.LogRetention, 0, unlimited),
 		checkRange("request_id_retention", t.RequestIDRetention.Duration, time.Second, 6*time.Hour),
-		checkRange("request_id_memory", t.RequestIDMemory, 0, 64<<30),
+		checkRange("request_id_memory", *cmp.Or(t.RequestIDMemory, new(ByteSize)), 0, 64<<30),
 		checkRange("access_timeout", cmp.Or(t.AccessTimeout.Duration, time.Second), time.Second, 365*24*time.Hour),
 		checkRange("disk_reserve", t.DiskReserve, 0, unlimited),
 		checkRange("max_unreplicated_bytes", t.MaxUnreplicated, 1<<20, unlimited),
@@ -136,9 +139,23 @@ func (t *Tuning) GetControlOptions() control.Options {
 	}
 }
 
+// GetMemoryBudget divides the node's memory.
+func (t *Tuning) GetMemoryBudget() memory.Budget {
+	budget := memory.NewBudget(cmp.Or(int64(t.Memory), memory.DetectTotalBytes()))
+	budget.BlockCacheBytes = cmp.Or(int64(t.BlockCache), budget.BlockCacheBytes)
+	budget.RowCacheBytes = cmp.Or(int64(t.RowCache), budget.RowCacheBytes)
+	budget.WriteBufferBytes = cmp.Or(int64(t.WriteBuffer), budget.WriteBufferBytes)
+	if t.RequestIDMemory != nil {
+		budget.RequestIDBytes = int64(*t.RequestIDMemory)
+	}
+	return budget
+}
+
 // GetEngineOptions returns the engine's defaults with these settings applied.
 func (t *Tuning) GetEngineOptions() engine.Options {
-	options := engine.DefaultOptions()
+	options, budget := engine.DefaultOptions(), t.GetMemoryBudget()
+	options.MaxOverlayBytes = budget.ScaleQueue(options.MaxOverlayBytes)
+	options.SpillBytes = options.MaxOverlayBytes / 8
 	options.Replication.RetainBytes = int64(t.LogRetention)
 	options.Replication.FanOut = t.FanOut
 	options.Replication.SeparatesGroups = t.Relay
@@ -157,10 +174,11 @@ func (t *Tuning) GetEngineOptions() engine.Options {
 
 // GetStoreOptions returns the settings of the store.
 func (t *Tuning) GetStoreOptions() kvstore.Options {
+	budget := t.GetMemoryBudget()
 	return kvstore.Options{
-		MemoryBytes:     GetMemoryBytes(),
-		BlockCacheBytes: int64(t.BlockCache), RowCacheBytes: int64(t.RowCache), WriteBufferBytes: int64(t.WriteBuffer),
-		RequestIDRetention: t.RequestIDRetention.Duration, RequestIDMemoryBytes: int64(t.RequestIDMemory),
+		IndexBytes: budget.GetIndexBytes(), BlockCacheBytes: budget.BlockCacheBytes, RowCacheBytes: budget.RowCacheBytes,
+		WriteBufferBytes:   budget.WriteBufferBytes,
+		RequestIDRetention: t.RequestIDRetention.Duration, RequestIDMemoryBytes: budget.RequestIDBytes,
 	}
 }
 

@@ -15,7 +15,7 @@ type keyFilter struct {
 }
 
 func newKeyFilter(byteCount int) *keyFilter {
-	words, memory := mapTable[atomic.Uint64](byteCount/8 + 1)
+	words, memory := mapHugeTable[atomic.Uint64](byteCount/8 + 1)
 	created := &keyFilter{words: words}
 	runtime.AddCleanup(created, unmapMemory, memory)
 	return created

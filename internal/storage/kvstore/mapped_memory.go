@@ -8,8 +8,8 @@ import (
 )
 
 // The store's large tables and arenas are outside the Go heap, where the collector's headroom would multiply their
-// size. They do not use huge pages, whose first use can stall a virtual machine's thread for milliseconds
-// (journal/store-hash-buffer.md).
+// size. Those that a write allocates do not use huge pages, whose first use can stall a virtual machine's thread for
+// milliseconds (journal/store-hash-buffer.md).
 
 const (
 	pageBytes      = 4 << 10
@@ -33,10 +33,23 @@ func unmapMemory(memory []byte) {
 // page, because a read would first map the kernel's zero page, and a write then replace that with a TLB shootdown.
 func mapTable[Element any](count int) (table []Element, memory []byte) {
 	memory = mapMemory(count * int(unsafe.Sizeof(table[0])))
+	writePages(memory)
+	return castTable[Element](memory), memory
+}
+
+// mapHugeTable is mapTable for a table of up to many gigabytes, which a background task allocates. With small pages,
+// each random access would also miss the cache in the page tables. See journal/memory-budget.md.
+func mapHugeTable[Element any](count int) (table []Element, memory []byte) {
+	memory = mapMemory(count * int(unsafe.Sizeof(table[0])))
+	populateHugePages(memory)
+	writePages(memory)
+	return castTable[Element](memory), memory
+}
+
+func writePages(memory []byte) {
 	for offset := 0; offset < len(memory); offset += pageBytes {
 		memory[offset] = 0
 	}
-	return castTable[Element](memory), memory
 }
 
 func castTable[Element any](memory []byte) (table []Element) {

@@ -11,11 +11,13 @@ import (
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
+// The defaults of Options that a smaller machine must reduce.
+const DefaultRowCacheBytes, DefaultWriteBufferBytes = 256 << 20, 256 << 20
+
 // Options configures Open. A zero field selects its default. Sizes are limits: an idle store uses a few MiB.
 type Options struct {
-	// MemoryBytes is the memory of the machine or of the process's control group. The filter of row keys takes up to a
-	// sixteenth of it. Below 8 GiB, which is the default, the defaults of the next three sizes shrink in proportion.
-	MemoryBytes int64
+	// IndexBytes bounds the structures that grow with the number of rows. The default is 2 GiB.
+	IndexBytes int64
 	// BlockCacheBytes bounds the cache of decompressed blocks. The default is 512 MiB.
 	BlockCacheBytes int64
 	// RowCacheBytes bounds the cache of rows, which only point reads fill. The default is 256 MiB.
@@ -52,12 +54,10 @@ func (o *Options) getScanCacheBytes() int { return max(int(o.RowCacheBytes/4), p
 func (o *Options) allowsPointers() bool { return o.RequiresOldFormat == nil || !o.RequiresOldFormat() }
 
 func (o *Options) setDefaults() {
-	const fullSizeMemoryBytes = 8 << 30
-	o.MemoryBytes = cmp.Or(o.MemoryBytes, fullSizeMemoryBytes)
-	usedMemoryBytes := min(o.MemoryBytes, fullSizeMemoryBytes)
-	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, usedMemoryBytes/16)
-	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, usedMemoryBytes/32)
-	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, usedMemoryBytes/32)
+	o.IndexBytes = cmp.Or(o.IndexBytes, 2<<30)
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 512<<20)
+	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, DefaultRowCacheBytes)
+	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, DefaultWriteBufferBytes)
 	o.FlushInterval = cmp.Or(o.FlushInterval, 10*time.Second)
 	o.RequestIDRetention = cmp.Or(o.RequestIDRetention, api.RequestIDRetention)
 	o.FS = cmp.Or(o.FS, vfs.Default)
@@ -87,4 +87,8 @@ type Metrics struct {
 	RowFilterKeyCount uint64
 	// RecordIndexBytes is the memory of the index of the value log, and IndexedRowCount the number of its rows.
 	RecordIndexBytes, IndexedRowCount uint64
+	// MaxIndexedRowCount is the number of rows for which Options.IndexBytes has room.
+	MaxIndexedRowCount uint64
+	// BlockIndexBytes is the memory of the indexes of the value log's files.
+	BlockIndexBytes uint64
 }

@@ -36,7 +36,7 @@ type recordTable struct {
 }
 
 func newRecordTable(bucketCount int) *recordTable {
-	buckets, memory := mapTable[recordBucket](bucketCount)
+	buckets, memory := mapHugeTable[recordBucket](bucketCount)
 	created := &recordTable{buckets: buckets}
 	runtime.AddCleanup(created, unmapMemory, memory)
 	return created
@@ -192,6 +192,10 @@ func (x *recordIndex) setRecords(hashes, ids []uint64) (removedCount int64) {
 		return table.setRecords(hashes, ids)
 	}
 	return 0
+}
+
+func (x *recordIndex) getMaxRowCount() int64 {
+	return int64(x.maxBucketCount) * recordsPerBucket * maxLoadPercent / 100
 }
 
 // needsGrowth takes the number of records in the value log, including its garbage.

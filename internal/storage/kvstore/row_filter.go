@@ -57,9 +57,10 @@ type rowFilter struct {
 }
 
 func newRowFilter(base *pebbleDatabase, log *valuelog.Log, options Options) *rowFilter {
+	limits := divideIndexBytes(options.IndexBytes)
 	return &rowFilter{
-		base: base, smallBytes: int(options.RowCacheBytes / 4), maxBytes: int(options.MemoryBytes / 16),
-		log: log, records: recordIndex{maxBucketCount: int(options.MemoryBytes * 5 / 16 / cacheLineBytes)},
+		base: base, smallBytes: int(options.RowCacheBytes / 4), maxBytes: int(limits.filterBytes),
+		log: log, records: recordIndex{maxBucketCount: int(limits.tableBytes/cacheLineBytes) + 1},
 		buildRequests: make(chan struct{}, 1), scannerCount: max(runtime.GOMAXPROCS(0)/processorsPerScanner, 1),
 	}
 }
@@ -87,6 +88,7 @@ func (f *rowFilter) addKeys(hashes []uint64) {
 
 // buildOnRequest returns once ctx ends.
 func (f *rowFilter) buildOnRequest(ctx context.Context) {
+	_ = f.log.LoadIndexes(ctx) // The first read of a file loads its index again, and reports the error.
 	for {
 		select {
 		case <-ctx.Done():

@@ -107,18 +107,10 @@ func TestDrainAddsKeysToTheFilterThatIsBeingBuilt(t *testing.T) {
 }
 
 func TestFilterGrowsWithTheStoreUpToItsShareOfMemory(t *testing.T) {
-	options := Options{MemoryBytes: 64 << 30}
+	options := Options{IndexBytes: 36 << 30}
 	options.setDefaults()
 	filter := newRowFilter(nil, nil, options)
 	require.Equal(t, 1<<20, filter.chooseSize(0))
 	require.Equal(t, 1<<30, filter.chooseSize(12<<30))
 	require.Equal(t, 4<<30, filter.chooseSize(100<<30))
-}
-
-func TestDefaultSizesFitASmallMachine(t *testing.T) {
-	options := Options{MemoryBytes: 2 << 30}
-	options.setDefaults()
-	filterBytes := int64(newRowFilter(nil, nil, options).maxBytes)
-	totalBytes := options.BlockCacheBytes + options.RowCacheBytes + 3*options.WriteBufferBytes + filterBytes
-	require.LessOrEqual(t, totalBytes, options.MemoryBytes/4)
 }

@@ -68,6 +68,8 @@ func isSeparable(key, value []byte) bool {
 type separatedRows struct {
 	log        *valuelog.Log
 	scanMemory []byte
+	// maxCensusBytes bounds the filter of a census.
+	maxCensusBytes int64
 	// reads counts the gets and scans of Pebble's current state until they have read their records.
 	reads readTracker
 	// churnBytes estimates the garbage that has arisen since the last census began. It is positive if there can be any.
@@ -80,8 +82,9 @@ type separatedRows struct {
 }
 
 // openSeparatedRows also sets p.storedFormat.
-func openSeparatedRows(p *pebbleDatabase, mode openMode, maxOpenFiles, scanCacheBytes int) (*separatedRows, error) {
-	opened := &separatedRows{snapshots: map[*resolvingSnapshot]struct{}{}}
+func openSeparatedRows(p *pebbleDatabase, mode openMode, maxOpenFiles int, options *Options) (*separatedRows, error) {
+	limits := divideIndexBytes(options.IndexBytes)
+	opened := &separatedRows{maxCensusBytes: limits.censusBytes, snapshots: map[*resolvingSnapshot]struct{}{}}
 	end, err := readValueLogEnd(p)
 	err = errors.Join(err, p.get(progressKey, func(encoded []byte) error {
 		p.storedFormat.Store(uint32(getFormatVersion(encoded)))
@@ -94,11 +97,11 @@ func openSeparatedRows(p *pebbleDatabase, mode openMode, maxOpenFiles, scanCache
 		return nil, err
 	}
 	if mode == modePrimary {
-		opened.scanMemory = mapMemory(scanCacheBytes)
+		opened.scanMemory = mapMemory(options.getScanCacheBytes())
 	}
 	opened.log, err = valuelog.Open(valuelog.Options{
 		FS: p.fs, Directory: p.directory, MinEnd: end, MaxOpenFiles: maxOpenFiles, IsReadOnly: mode == modeReadOnly,
-		ScanMemory: opened.scanMemory,
+		ScanMemory: opened.scanMemory, MaxIndexBytes: limits.blockIndexBytes,
 	})
 	if err != nil {
 		unmapMemory(opened.scanMemory)

@@ -26,7 +26,7 @@ var (
 	intervalCount   = flag.Int("intervals", 1, "number of intervals of -writes writes in BenchmarkSteadyState")
 	uniformReadRate = flag.Int("uniform-reads", 0, "reads of uniformly drawn rows per second in BenchmarkSteadyState")
 	readBatchSize   = flag.Int("read-batch", 8, "rows for each GetRows of -uniform-reads")
-	memoryMiB       = flag.Int64("memory-mib", 0, "Options.MemoryBytes in BenchmarkSteadyState; 0 is the default")
+	indexMiB        = flag.Int64("index-mib", 0, "Options.IndexBytes in BenchmarkSteadyState; 0 is the default")
 )
 
 // steadyWorkload generates the log of "quorate bench --steady-rows". Bookings up to preloadCount have a shipment and
@@ -191,7 +191,7 @@ func measureScans(b *testing.B, s *Store) {
 func BenchmarkSteadyState(b *testing.B) {
 	s, err := Open(b.TempDir(), Options{
 		BlockCacheBytes: *cacheMiB << 20, RowCacheBytes: *cacheMiB << 20, WriteBufferBytes: *bufferMiB << 20,
-		Budget: startBudget(b), MemoryBytes: *memoryMiB << 20, RequiresOldFormat: isOldFormatTested,
+		Budget: startBudget(b), IndexBytes: *indexMiB << 20, RequiresOldFormat: isOldFormatTested,
 		// Request records take about a twentieth of the store.
 		RequestIDRetention: min(time.Duration(*preloadCount)*time.Second/simulatedRate, 15*time.Minute),
 	})

@@ -214,7 +214,7 @@ func (c *valueCollector) collectGarbage(ctx context.Context) error {
 	}
 	marks := &recordMarks{
 		census: separated.log.NewCensus(max(end, c.initialEnd)), seed: maphash.MakeSeed(),
-		filter: newKeyFilter(int(separated.log.GetTotals().RecordCount)),
+		filter: newKeyFilter(int(min(separated.log.GetTotals().RecordCount, separated.maxCensusBytes))),
 	}
 	scanStart := time.Now()
 	err = scanRowPages(ctx, newPrefixSpan(prefixRow), c.newTask(), func(keys span) ([]byte, error) {

@@ -292,7 +292,7 @@ func TestColdReadIsOneReadOfTheValueLogAfterARestart(t *testing.T) {
 
 func TestRowsStayRightInAnIndexThatIsTooSmall(t *testing.T) {
 	options := newTestOptions(emptyBallastFS{vfs.NewMem()})
-	options.RequiresOldFormat, options.MemoryBytes = nil, 4<<10
+	options.RequiresOldFormat, options.IndexBytes = nil, 2304
 	s, err := Open(testDirectory, options)
 	require.NoError(t, err)
 	for range 10 {
@@ -308,10 +308,10 @@ func TestRowsStayRightInAnIndexThatIsTooSmall(t *testing.T) {
 
 func TestDeletedRowsAreFreedWhateverTheirSizeAndTheIndexKnows(t *testing.T) {
 	const smallRowCount, largeRowCount, largeRowBytes = 4000, 8, 200_000
-	for name, memoryBytes := range map[string]int64{"complete index": 0, "small index": 4 << 10} {
+	for name, indexBytes := range map[string]int64{"complete index": 0, "small index": 2304} {
 		t.Run(name, func(t *testing.T) {
 			options := newTestOptions(emptyBallastFS{vfs.NewMem()})
-			options.RequiresOldFormat, options.MemoryBytes = nil, memoryBytes
+			options.RequiresOldFormat, options.IndexBytes = nil, indexBytes
 			s, err := Open(testDirectory, options)
 			require.NoError(t, err)
 			require.NoError(t, errors.Join(applyRows(s, largeRowCount, largeRowBytes), applyRows(s, smallRowCount, 100), s.Close()))

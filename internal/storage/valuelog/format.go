@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,7 +32,7 @@ const Extension = ".values"
 
 const (
 	// A read that misses the page cache costs the kernel as much for each page. So a block lies within one page, unless
-	// it has only one record. Each block of a file that has been read costs entryBytes of memory.
+	// it has only one record. Each block costs entryBytes of memory.
 	pageBytes                 = 4 << 10
 	checksumBytes, entryBytes = 8, 8
 	trailerBytes              = 4 + checksumBytes
@@ -89,16 +88,21 @@ type blockLocation struct {
 	start, end int64
 }
 
-func (f *fileInfo) readIndex(source io.ReaderAt) (blockIndex, error) {
+func (f *fileInfo) getEntriesOffset(blockCount int64) int64 {
+	return f.byteCount - trailerBytes - entryBytes*blockCount
+}
+
+// readEntries returns the file's encoded entries, which it has verified.
+func (f *fileInfo) readEntries(source io.ReaderAt) ([]byte, error) {
 	if f.byteCount == 0 {
-		return blockIndex{}, nil
+		return nil, nil
 	}
 	trailer := make([]byte, trailerBytes)
 	if _, err := source.ReadAt(trailer, max(f.byteCount-trailerBytes, 0)); err != nil {
 		return nil, err
 	}
 	blockCount := int64(binary.LittleEndian.Uint32(trailer))
-	start := f.byteCount - trailerBytes - entryBytes*blockCount
+	start := f.getEntriesOffset(blockCount)
 	if start < 0 || blockCount > f.recordCount {
 		return nil, f.newDamageError("block count", f.byteCount-trailerBytes)
 	}
@@ -109,11 +113,20 @@ func (f *fileInfo) readIndex(source io.ReaderAt) (blockIndex, error) {
 	if removeChecksum(data, f.first) == nil {
 		return nil, f.newDamageError("index", start)
 	}
-	index := make(blockIndex, blockCount)
+	return data[:entryBytes*blockCount], nil
+}
+
+func decodeEntry(encoded []byte, offset int) blockEntry {
+	encoded = encoded[entryBytes*offset:]
+	return blockEntry{binary.LittleEndian.Uint32(encoded), binary.LittleEndian.Uint32(encoded[4:])}
+}
+
+func decodeEntries(encoded []byte) blockIndex {
+	index := make(blockIndex, len(encoded)/entryBytes)
 	for i := range index {
-		index[i] = blockEntry{binary.LittleEndian.Uint32(data[entryBytes*i:]), binary.LittleEndian.Uint32(data[entryBytes*i+4:])}
+		index[i] = decodeEntry(encoded, i)
 	}
-	return index, nil
+	return index
 }
 
 func (f *fileInfo) locateBlock(index blockIndex, offset int) blockLocation {
@@ -122,20 +135,6 @@ func (f *fileInfo) locateBlock(index blockIndex, offset int) blockLocation {
 		location.start = int64(index[offset-1].endOffset)
 	}
 	return location
-}
-
-// findBlock returns the only block that may hold id, which is in the file's range.
-func (f *fileInfo) findBlock(index blockIndex, id uint64) (location blockLocation, isFound bool) {
-	next, _ := slices.BinarySearchFunc(index, uint32(id-f.first), func(entry blockEntry, idOffset uint32) int {
-		if entry.idOffset <= idOffset {
-			return -1
-		}
-		return 1
-	})
-	if next == 0 {
-		return location, false
-	}
-	return f.locateBlock(index, next-1), true
 }
 
 // record aliases its block. Its key is the concatenation of keyPrefix and keySuffix.

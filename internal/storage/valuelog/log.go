@@ -46,6 +46,8 @@ type Options struct {
 	MaxOpenFiles int
 	// ScanMemory, which may be empty, holds the blocks of scans until Close. A scan needs a page for each sorted run.
 	ScanMemory []byte
+	// MaxIndexBytes bounds the memory of the files' indexes, except for one part in entriesPerGroup.
+	MaxIndexBytes int64
 	// IsReadOnly keeps the leftovers of a crash.
 	IsReadOnly bool
 }
@@ -58,6 +60,8 @@ type Log struct {
 	mutex        sync.Mutex
 	openCount    atomic.Int64
 	getScanCache func() *scanCache
+	// indexBytes is the size of the entries in memory.
+	indexBytes atomic.Int64
 }
 
 // Open ignores the directory's files that lack Extension. It reads no file.

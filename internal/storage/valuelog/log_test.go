@@ -33,7 +33,9 @@ func newFixture(t *testing.T, seed uint64) *fixture {
 }
 
 func (f *fixture) openLog(minEnd uint64) (err error) {
-	f.Log, err = Open(Options{FS: f.fs, Directory: "/", MinEnd: minEnd, MaxOpenFiles: 2, ScanMemory: make([]byte, 16*pageBytes)})
+	f.Log, err = Open(Options{
+		FS: f.fs, Directory: "/", MinEnd: minEnd, MaxOpenFiles: 2, ScanMemory: make([]byte, 16*pageBytes), MaxIndexBytes: testIndexBytes,
+	})
 	return err
 }
 

@@ -25,8 +25,8 @@ type file struct {
 	// useMutex is held for reading during each use. A rewrite locks it for good once it has replaced the file, which
 	// makes it, and not the last reader, wait and delete.
 	useMutex sync.RWMutex
-	// The first read sets index and handle. So a node that serves no reads spends nothing on them.
-	index  atomic.Pointer[blockIndex]
+	// index is nil from Open until LoadIndexes or the first read, which also sets handle.
+	index  atomic.Pointer[loadedIndex]
 	handle atomic.Pointer[vfs.File]
 }
 
@@ -59,7 +59,26 @@ func (l *Log) openFile(f *file) (handle vfs.File, isKept bool, err error) {
 	return opened, isKept, nil
 }
 
+// fileReader reads an acquired file, which it opens if necessary.
+type fileReader struct {
+	log  *Log
+	file *file
+}
+
+func (r fileReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	handle, isKept, err := r.log.openFile(r.file)
+	if err != nil {
+		return 0, err
+	}
+	count, err := handle.ReadAt(buffer, offset)
+	if !isKept {
+		err = errors.Join(err, handle.Close())
+	}
+	return count, err
+}
+
 func (l *Log) closeFile(f *file) error {
+	l.releaseIndex(f.index.Swap(nil))
 	kept := f.handle.Swap(nil)
 	if kept == nil {
 		return nil
@@ -142,13 +161,9 @@ func (l *Log) planRead(batch *readBatch, offset int, lookup Lookup) error {
 		return nil
 	}
 	batch.acquired = append(batch.acquired, source)
-	index, err := l.loadIndex(source)
-	if err != nil {
-		return err
-	}
-	location, isFound := source.findBlock(index, lookup.ID)
+	location, isFound, err := l.locateRecord(source, lookup.ID)
 	if !isFound {
-		return nil
+		return err
 	}
 	valueStart := len(batch.cachedValues)
 	if batch.cachedValues, isFound = batch.cache.appendValue(batch.cachedValues, source.getID(), location, lookup); isFound {
@@ -170,25 +185,6 @@ func (l *Log) planRead(batch *readBatch, offset int, lookup Lookup) error {
 	}
 	batch.records = append(batch.records, batchRecord{lookupOffset: offset, blockOffset: blockOffset})
 	return nil
-}
-
-// loadIndex requires that source is acquired.
-func (l *Log) loadIndex(source *file) (blockIndex, error) {
-	if index := source.index.Load(); index != nil {
-		return *index, nil
-	}
-	handle, isKept, err := l.openFile(source)
-	if err != nil {
-		return nil, err
-	}
-	index, err := source.readIndex(handle)
-	if !isKept {
-		err = errors.Join(err, handle.Close())
-	}
-	if err == nil {
-		source.index.Store(&index)
-	}
-	return index, err
 }
 
 func (b *readBatch) isFull() bool {
@@ -254,7 +250,8 @@ func scanFile(fs vfs.FS, path string, info *fileInfo, visit func(*record) error)
 		return err
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
-	index, err := info.readIndex(source)
+	encoded, err := info.readEntries(source)
+	index := decodeEntries(encoded)
 	// window holds the bytes of the file from windowStart on.
 	var window []byte
 	var windowStart int64

@@ -104,7 +104,9 @@ func (w *fileWriter) finishFile(end uint64) error {
 		// The next Open may find the file, so no other may be written for its range.
 		return fmt.Errorf("name the file %s: %s", w.info.formatName(), err.Error())
 	}
-	w.log.publishFile(&file{fileInfo: w.info})
+	finished := &file{fileInfo: w.info}
+	w.log.setIndex(finished, w.index)
+	w.log.publishFile(finished)
 	return nil
 }
 

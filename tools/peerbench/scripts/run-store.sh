@@ -8,5 +8,5 @@ test_binary=$1 memory_mib=${MEMORY_MIB:-480}
 shift
 GOGC=off GOMEMLIMIT=${HEAP_MIB:-100}MiB "$(dirname "$0")/limit-memory.sh" "$memory_mib" "$test_binary" \
   -test.run '^$' -test.bench SteadyState -test.benchtime 1x -test.timeout 1h \
-  -preload 5000000 -long-keys -cold-share 0.1 -buffer-mib 16 -cache-mib 8 -memory-mib $((memory_mib * 5 / 6)) \
+  -preload 5000000 -long-keys -cold-share 0.1 -buffer-mib 16 -cache-mib 8 -index-mib $((memory_mib * 15 / 32)) \
   -rate 90000 -writes 3000000 -intervals 4 -uniform-reads 20000 "$@"

@@ -1,0 +1,74 @@
+// Package memory divides a node's memory among its consumers, and measures how much of it is in use.
+//
+// Each consumer has a bound of its own, so none has to ask another for room. The bounds sum to three quarters of the
+// budget. The last quarter is for the kernel, which charges a control group for its sockets and page cache, and for the
+// two things that have no fixed bound: the index of request IDs, which grows with the write rate, and the overhead of
+// queued requests. A Gauge covers those. See journal/memory-budget.md.
+package memory
+
+import (
+	"cmp"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+)
+
+const (
+	// FullSizeBytes is the budget at which buffers and queues have their full size. More memory does not make them faster.
+	FullSizeBytes = 8 << 30
+	// MinBytes holds the program, and a few requests of the largest size.
+	MinBytes = 256 << 20
+
+	maxHeapBytes = 2304 << 20
+	// writeBufferCount is the active generation, the one that drains, its sorted batch, and the indexes of these.
+	writeBufferCount = 4
+	// minQueueBytes admits the largest request to each queue, of which a client gets at least a half.
+	minQueueBytes = 32 << 20
+)
+
+// Budget holds the bounds in bytes. The zero value leaves every queue its full size.
+type Budget struct {
+	TotalBytes int64
+	// HeapBytes is the size at which the Go heap is collected, unless more than half of that is live.
+	HeapBytes                                        int64
+	BlockCacheBytes, RowCacheBytes, WriteBufferBytes int64
+	// RequestIDBytes keeps request IDs beyond their retention.
+	RequestIDBytes int64
+}
+
+// DetectTotalBytes returns the limit of the process's control group, or else the machine's memory.
+func DetectTotalBytes() int64 {
+	byteCount, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return cmp.Or(int64(byteCount), FullSizeBytes)
+}
+
+// NewBudget returns the default division of totalBytes. A change of a field is at the cost of GetIndexBytes.
+func NewBudget(totalBytes int64) Budget {
+	b := Budget{TotalBytes: totalBytes, HeapBytes: min(totalBytes/4, maxHeapBytes), BlockCacheBytes: totalBytes / 16}
+	b.RowCacheBytes = b.scaleSize(kvstore.DefaultRowCacheBytes)
+	b.WriteBufferBytes = b.scaleSize(kvstore.DefaultWriteBufferBytes)
+	b.RequestIDBytes = b.scaleSize(api.RequestIDMemoryBytes)
+	return b
+}
+
+func (b Budget) scaleSize(fullBytes int64) int64 {
+	return fullBytes * min(cmp.Or(b.TotalBytes, FullSizeBytes), FullSizeBytes) / FullSizeBytes
+}
+
+// ScaleQueue returns the bound of a queue on the Go heap that has fullBytes in a budget of FullSizeBytes.
+func (b Budget) ScaleQueue(fullBytes int) int {
+	return int(max(b.scaleSize(int64(fullBytes)), min(int64(fullBytes), minQueueBytes)))
+}
+
+// GetIndexBytes returns what the other consumers leave for the structures that grow with the number of rows. Settings
+// that leave nothing do not stop the node, since a cache may never fill. The Gauge reports it if they do.
+func (b Budget) GetIndexBytes() int64 {
+	return max(b.TotalBytes*3/4-b.sumFixedBytes(), b.TotalBytes/16)
+}
+
+// sumFixedBytes includes the cache of scans, which has a quarter of the size of the row cache.
+func (b Budget) sumFixedBytes() int64 {
+	return b.HeapBytes + b.BlockCacheBytes + b.RowCacheBytes*5/4 + writeBufferCount*b.WriteBufferBytes + b.RequestIDBytes
+}

@@ -1,0 +1,25 @@
+package kvstore
+
+// indexLimits divides Options.IndexBytes among the structures that grow with the rows, so that all reach their limits at
+// about the same size of the store. None has to be complete: beyond its limit, it only makes some operation slower.
+// See journal/memory-budget.md.
+type indexLimits struct {
+	// Beyond tableBytes, the oldest records have no slot in the record index, and a read of one asks Pebble.
+	tableBytes int64
+	// Beyond filterBytes, more reads of absent keys ask Pebble. There are two filters while one is built again.
+	filterBytes int64
+	// Beyond blockIndexBytes, a read of the value log also reads a part of its file's index.
+	blockIndexBytes int64
+	// Beyond censusBytes, a collection keeps more garbage until the next one.
+	censusBytes int64
+}
+
+// indexBytesPerRow is the sum of the shares below, for rows that take about 400 bytes and a third of that in garbage.
+const indexBytesPerRow = 18
+
+func divideIndexBytes(indexBytes int64) indexLimits {
+	rowCount := indexBytes / indexBytesPerRow
+	return indexLimits{
+		tableBytes: 10 * rowCount, filterBytes: 2 * rowCount, blockIndexBytes: 5 * rowCount / 2, censusBytes: 3 * rowCount / 2,
+	}
+}
