@@ -104,6 +104,9 @@ type NodeRelease struct {
 	Name string `json:"name"`
 	Release
 	Reachable bool `json:"reachable"`
+	// UnconvertedBytes estimates the part of the node's store that has the format of release 0.4.0 or earlier. The node
+	// converts it in the background once the upgrade is finalized.
+	UnconvertedBytes uint64 `json:"unconverted_bytes,omitempty"`
 }
 
 // RouterRelease says that one or more routers of a release are connected from an IP address.

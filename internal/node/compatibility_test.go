@@ -67,6 +67,7 @@ func TestArchivedFormatsAreReadable(t *testing.T) {
 			})
 			n.checkArchivedContents(expected, expected.ChangeCount)
 		})
+		t.Run(filepath.Base(path)+"/conversion", func(t *testing.T) { checkConversion(t, path) })
 		t.Run(filepath.Base(path)+"/recover", func(t *testing.T) {
 			n := configureNodes(t, "x1")[0]
 			survivor, _ := extractArchive(t, path)
@@ -86,6 +87,33 @@ func TestArchivedFormatsAreReadable(t *testing.T) {
 		})
 		t.Run(filepath.Base(path)+"/log", func(t *testing.T) { checkArchivedLog(t, directory, expected) })
 	}
+}
+
+// checkConversion finalizes the upgrade of an archive's data directory, whose rows then move to the value log.
+func checkConversion(t *testing.T, path string) {
+	directory, expected := extractArchive(t, path)
+	n := configureNodes(t, "a1")[0]
+	n.options.DataDirectory, n.options.Store.FlushInterval = filepath.Join(directory, "data"), pollInterval
+	startNodes(n)
+	n.waitForMetric("quorate_ready", 1)
+	n.user, n.password = "operator", "archived"
+	n.waitForMetric("quorate_store_unconverted_bytes", 2)
+	require.Zero(t, n.getMetric("quorate_store_value_log_bytes"))
+
+	operator := n.connectClient()
+	status, err := operator.GetUpgradeStatus(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, status.Nodes[0].UnconvertedBytes)
+	_, err = operator.FinalizeUpgrade(t.Context())
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		status, err := operator.GetUpgradeStatus(t.Context())
+		return err == nil && status.Nodes[0].UnconvertedBytes == 0
+	}, testTimeout, pollInterval)
+	require.Positive(t, n.getMetric("quorate_store_value_log_bytes"))
+	stopNodes(n)
+	n.user, n.password = "", ""
+	n.checkArchivedContents(expected, expected.ChangeCount)
 }
 
 func checkArchivedLog(t *testing.T, directory string, expected archiveContents) {

@@ -35,6 +35,7 @@ func (n *node) getHealth() (health admin.Health) {
 	if current := n.instance.Load(); current != nil && current.data != nil {
 		health.Routers = current.data.frontend.Links.ListRouters()
 		health.ArchiverRelease = current.data.archive.GetEarliestRelease()
+		health.UnconvertedBytes = current.data.store.GetUnconvertedBytes()
 	}
 	if current := n.instance.Load(); current != nil && current.getState() != nil {
 		health.Epoch = current.getState().Epoch

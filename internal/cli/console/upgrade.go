@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 )
@@ -30,6 +32,9 @@ func (c *Console) PrintUpgradeStatus(status client.UpgradeStatus) error {
 			version := cmp.Or(node.Version, "unknown")
 			if !node.Reachable {
 				version += " (does not answer)"
+			}
+			if node.UnconvertedBytes > 0 {
+				version += " (" + humanize.Bytes(node.UnconvertedBytes) + " of its store to convert)"
 			}
 			r.addRow(node.Name, version)
 		}

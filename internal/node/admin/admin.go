@@ -86,6 +86,8 @@ type Health struct {
 	Routers []api.RouterRelease `json:"routers,omitempty"`
 	// ArchiverRelease is the earliest release among the archivers that read from the node, or zero.
 	ArchiverRelease api.Release `json:"archiver_release,omitzero"`
+	// UnconvertedBytes is that of api.NodeRelease.
+	UnconvertedBytes uint64 `json:"unconverted_bytes,omitempty"`
 }
 
 // Handler implements nodebackend.Admin.

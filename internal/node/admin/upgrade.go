@@ -67,7 +67,7 @@ func (c *call) getUpgradeStatus(struct{}) (api.UpgradeStatus, error) {
 			status.Nodes[i] = api.NodeRelease{Name: member.Name, Release: lastReleases[member.Name]}
 			if health, err := c.ProbeNode(ctx, &member); err == nil {
 				status.Nodes[i].Release = health.Release
-				status.Nodes[i].Reachable = true
+				status.Nodes[i].Reachable, status.Nodes[i].UnconvertedBytes = true, health.UnconvertedBytes
 				routers[i], archivers[i] = health.Routers, health.ArchiverRelease
 			}
 		})

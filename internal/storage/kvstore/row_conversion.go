@@ -40,16 +40,33 @@ type rowConverter struct {
 	buffer *writeBuffer
 	// requests has room for one request, which says that conversionCursorKey is set.
 	requests chan struct{}
-	// remaining is nil unless a conversion is in progress.
-	remaining atomic.Pointer[span]
+	// remainingBytes is Metrics.UnconvertedBytes.
+	remainingBytes atomic.Uint64
 }
 
-func (c *rowConverter) estimateRemainingBytes() uint64 {
-	remaining := c.remaining.Load()
-	if remaining == nil {
-		return 0
+func (c *rowConverter) initialize(w *writeBuffer) {
+	c.buffer, c.requests = w, make(chan struct{}, 1)
+	if w.separated.wasConverting || w.hasOldFormat() {
+		c.remainingBytes.Store(1)
 	}
-	return max(c.buffer.estimateBytes(*remaining), 1)
+	if w.separated.wasConverting {
+		sendRequest(c.requests)
+	}
+}
+
+func (p *pebbleDatabase) hasOldFormat() bool {
+	version := p.storedFormat.Load()
+	return version != 0 && version != pointerFormatVersion
+}
+
+func (c *rowConverter) estimateRemainingBytes(rows span) {
+	c.remainingBytes.Store(max(c.buffer.estimateBytes(rows), 1))
+}
+
+// GetUnconvertedBytes returns Metrics.UnconvertedBytes, or 0 while the store is being replaced. It does not block.
+func (s *Store) GetUnconvertedBytes() (byteCount uint64) {
+	s.tryUseBuffer(func(buffer *writeBuffer) { byteCount = buffer.converter.remainingBytes.Load() })
+	return byteCount
 }
 
 // convertOnRequest returns once the conversion is complete, ctx ends or the store has failed.
@@ -66,7 +83,7 @@ func (c *rowConverter) convertOnRequest(ctx context.Context) {
 		isComplete, err := c.convertSpan(ctx)
 		switch {
 		case isComplete:
-			c.remaining.Store(nil)
+			c.remainingBytes.Store(0)
 			w.logger.Info("converted the store's rows to the value log")
 			return
 		case errors.Is(err, storage.ErrCorrupt):
@@ -86,10 +103,10 @@ func (c *rowConverter) convertSpan(ctx context.Context) (isComplete bool, err er
 		rows.lower = bytes.Clone(cursor)
 		return nil
 	})
+	c.estimateRemainingBytes(rows)
 	converted, task := span{lower: rows.lower, upper: rows.lower}, diskio.Task{Budget: w.fs.budget}
 	for byteCount := 0; err == nil && !isComplete && byteCount < conversionSpanBuffers*w.generationBytes; {
 		remaining := span{lower: converted.upper, upper: rows.upper}
-		c.remaining.Store(&remaining)
 		w.fs.space.measureSpace(w.fs)
 		isScarce, view := w.fs.space.isScarce.Load(), w.view.Load()
 		switch {

@@ -225,15 +225,20 @@ func (s *Store) GetFlushedIndex() (uint64, error) {
 }
 
 // GetPressure implements storage.Store.
-func (s *Store) GetPressure() float64 {
+func (s *Store) GetPressure() (pressure float64) {
+	s.tryUseBuffer(func(buffer *writeBuffer) { pressure = buffer.getPressure() })
+	return pressure
+}
+
+// tryUseBuffer calls use if the store is open on a disk, and nothing is about to close or replace it.
+func (s *Store) tryUseBuffer(use func(buffer *writeBuffer)) {
 	if !s.mutex.TryRLock() {
-		return 0
+		return
 	}
 	defer s.mutex.RUnlock()
 	if buffer, isOnDisk := s.database.(*writeBuffer); isOnDisk {
-		return buffer.getPressure()
+		use(buffer)
 	}
-	return 0
 }
 
 // GetMetrics returns the storage engine's current figures.
