@@ -100,11 +100,17 @@ func (c *codec) appendRequest(buffer []byte, r *historycheck.Record, snapshot st
 	case r.Kind == historycheck.Swap:
 		command = append(command, "IFVERSION", r.Argument.String())
 	case r.Kind == historycheck.Claim:
-		return resp.AppendCommand(buffer, append(command, "PUT", table, item+shadowSuffix, id, "IFABSENT")...)
+		return resp.AppendCommand(buffer, append(command, "PUT", table, item+shadowSuffix, formatShadow(r.ID), "IFABSENT")...)
+	case r.Kind == historycheck.Patch:
+		return resp.AppendCommand(buffer, append(command, "PATCH", table, item+shadowSuffix, formatShadowPatch(r.ID))...)
 	case r.Kind == historycheck.Delete:
 		return resp.AppendCommand(buffer, append(command, "DELETE", table, item+shadowSuffix)...)
 	}
-	return resp.AppendCommand(buffer, append(command, "PUT", table, item+shadowSuffix, id)...)
+	command = append(command, "PUT", table, item+shadowSuffix, formatShadow(r.ID))
+	if r.Kind == historycheck.PutIf {
+		command = append(command, patchedShadowCondition...)
+	}
+	return resp.AppendCommand(buffer, command...)
 }
 
 func buildRead(r *historycheck.Record, table, item string) []string {
@@ -160,6 +166,7 @@ func (d replyDecoder) decodeError(text string) {
 	default:
 		d.setResult(errorResults, err.Code.String())
 	}
+	d.decodeConflictReason(text)
 	code := api.ParseError(text).Code
 	if d.record.Kind.IsWrite() && d.record.RequestNumber != 0 && (code == api.CodeRefused || code == api.CodeAborted) {
 		d.record.Flags |= historycheck.FinalError
@@ -215,7 +222,7 @@ func (d replyDecoder) decodeRow(key string, value []byte, version api.Position) 
 	case strings.HasSuffix(key, counterSuffix):
 		d.record.Counter = d.parseNumber(value)
 	case strings.HasSuffix(key, shadowSuffix):
-		d.record.ShadowID = d.parseNumber(value)
+		d.decodeShadow(value)
 	default:
 		d.decodeHead(value, version)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
+	"github.com/tervola/quorate/internal/codec/document"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/verify/historycheck"
 )
@@ -194,7 +195,7 @@ func (c *codec) matchesLostWrite(sent *sentWrite, write *client.LostWrite) bool 
 	return write.User == sent.user && bytes.Equal(resp.AppendCommand(nil, command...), sentCommand)
 }
 
-// restoreValues returns a copy of write in which each put has the argument that follows its key in sentCommand.
+// restoreValues returns a copy of write in which each put and patch has the arguments that follow its key in sentCommand.
 func restoreValues(write *client.LostWrite, sentCommand []byte) *client.LostWrite {
 	sent, _ := resp.NewReader(bytes.NewReader(sentCommand), len(sentCommand)).ReadValue() // This package has encoded it.
 	restored, arguments := *write, sent.Elements
@@ -206,6 +207,14 @@ func restoreValues(write *client.LostWrite, sentCommand []byte) *client.LostWrit
 		if operation.Kind == "put" && len(arguments) > 0 {
 			operation.Value = new(strictjson.Bytes(arguments[0].Bytes))
 		}
+		if operation.Kind == "patch" && len(arguments) > 0 {
+			operation.Patch = arguments[0].Bytes
+		}
+		if len(arguments) > len(patchedShadowCondition) && arguments[1].GetText() == "IF" {
+			operation.If = []document.ConditionMessage{
+				{Pointer: new(arguments[2].GetText()), Comparison: arguments[3].GetText(), Value: arguments[4].Bytes},
+			}
+		}
 	}
 	return &restored
 }
@@ -214,6 +223,12 @@ func appendLostOperation(command []string, operation *client.LostOperation) []st
 	command = append(command, strings.ToUpper(operation.Kind), operation.Table, string(operation.Key))
 	if operation.Value != nil {
 		command = append(command, string(*operation.Value))
+	}
+	if operation.Patch != nil {
+		command = append(command, string(operation.Patch))
+	}
+	for _, condition := range operation.If {
+		command = append(command, "IF", *condition.Pointer, strings.ToUpper(condition.Comparison), string(condition.Value))
 	}
 	if operation.Delta != nil {
 		command = append(command, strconv.FormatInt(*operation.Delta, 10))

@@ -132,6 +132,7 @@ type Run struct {
 	members            []config.Node
 	tuning             config.Tuning
 	requestIDRetention time.Duration
+	requestKinds       []historycheck.Kind
 	// initialPIDs is the result of listDataNodePIDs at Start.
 	initialPIDs []int
 	// alteredNodes holds the nodes that have not started since their disks were changed. Their audits preceded that.
@@ -203,6 +204,10 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 				Name: node.Name, Group: node.Group, Address: node.ClientAddress,
 			})
 		}
+	}
+	r.requestKinds = requestKinds
+	if status.ClusterVersion >= api.ClusterVersion5 {
+		r.requestKinds = slices.Concat(requestKinds, documentKinds)
 	}
 	r.gateways = r.listGateways()
 	if err := requireRouters(r); err != nil && r.options.UsesOnlyRouters {

@@ -98,7 +98,7 @@ func (c *loadClient) drawItem(id uint64) historycheck.Item {
 func (c *loadClient) drawRequest() historycheck.Record {
 	id := c.run.lastID.Add(1)
 	item := c.drawItem(id)
-	request := historycheck.Record{Item: item, Kind: drawElement(c.random, requestKinds...), Scope: c.scope, ID: id}
+	request := historycheck.Record{Item: item, Kind: drawElement(c.random, c.run.requestKinds...), Scope: c.scope, ID: id}
 	request.IssuedAt = c.run.getElapsed()
 	if c.table == historycheck.StrongTable && c.random.IntN(expiringRowInterval) == 0 {
 		request.Kind = historycheck.ExpiringPut

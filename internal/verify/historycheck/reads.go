@@ -33,6 +33,7 @@ func (c *checker) checkRead(t *timeline, r *Record) {
 		// On a fenced table the counter may lack writes that were merged later.
 		isCounterValid := r.ReadsOnlyHead() || r.Counter == w.counter || (r.Flags.Has(InDoubt) && r.Counter < w.counter)
 		c.expect(promise, isCounterValid, "expected counter %d from %v", w.counter, r)
+		c.expect(promise, r.ReadsOnlyHead() || r.ShadowPatches == w.patches, "expected the patches %+v from %v", w.patches, r)
 	case isDeclaredLost && r.HeadID != 0:
 		t.hasHiddenWrite = true
 		c.Counts["read of a lost write"]++

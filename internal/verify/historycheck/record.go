@@ -2,7 +2,7 @@
 // docs/guide/guarantees.md. It shares no logic with the protocol.
 //
 // The workload operates on items. An item has a head key, which every write sets to its own ID, a shadow
-// key, which every write sets or deletes, and a counter. Every write also inserts a marker key that no
+// key, which every write sets, patches or deletes, and a counter. Every write also inserts a marker key that no
 // other write touches, so a final scan tells which writes took effect, and at which position.
 // See journal/fault-suite.md.
 package historycheck
@@ -17,12 +17,14 @@ import (
 // Kind is the kind of a Record.
 type Kind uint8
 
-// Record kinds. The first five are writes.
+// Record kinds. Those up to Add are writes.
 const (
 	Put         Kind = iota // Sets the head and the shadow without reading.
 	Delete                  // Sets the head and deletes the shadow without reading.
 	Swap                    // A Put on the condition that the head's version is Argument.
 	Claim                   // A Put on the condition that the shadow is absent, which a Delete makes true again.
+	Patch                   // Sets the head, and patches the shadow as ShadowPatches describes. It fails if that is absent.
+	PutIf                   // A Put on the IF condition that the shadow has been patched.
 	Add                     // A Put that also adds 1 to the counter.
 	Get                     // Reads the head.
 	Range                   // Reads the head, the shadow and the counter.
@@ -45,7 +47,7 @@ const MaxStaleness = 300 * time.Millisecond
 
 func (k Kind) String() string {
 	return [...]string{
-		"put", "delete", "swap", "claim", "add", "get", "range", "stale", "after", "at", "snapshot",
+		"put", "delete", "swap", "claim", "patch", "put if", "add", "get", "range", "stale", "after", "at", "snapshot",
 		"await", "outcome", "cancel", "reuse", "expiring put", "expiring get", "marker", "final",
 	}[k]
 }
@@ -123,6 +125,7 @@ type Record struct {
 	Position api.Position
 	// HeadID and ShadowID are the writes whose values were read; 0 means absent.
 	HeadID, ShadowID uint64
+	ShadowPatches    ShadowPatches
 	// Counter is the value that was read, or the result of an Add.
 	Counter     uint64
 	ConfirmedBy api.NodeSet
@@ -146,6 +149,9 @@ const (
 	Replayed
 	// FinalError marks a REFUSED or ABORTED that a write under its own request ID got as such, and not quoted in an UNKNOWN.
 	FinalError
+	// AbsentRow and FalseCondition are the reasons absent and field of a CONFLICT.
+	AbsentRow
+	FalseCondition
 )
 
 // Has reports whether flag is set.

@@ -25,6 +25,7 @@ type write struct {
 	position api.Position
 	// counter is the item's counter after the write.
 	counter uint64
+	patches ShadowPatches
 }
 
 // addAttempt requires that position is already set.
@@ -99,11 +100,14 @@ func buildTimeline(item Item, records []*Record) *timeline {
 		return cmp.Or(cmp.Compare(a.position.Epoch, b.position.Epoch), cmp.Compare(a.position.Index, b.position.Index))
 	})
 	var counter uint64
+	predecessor := t.getWrite(0)
 	for _, w := range t.applied {
 		if w.request != nil && w.request.Kind == Add {
 			counter++
 		}
 		w.counter = counter
+		w.setShadowPatches(predecessor)
+		predecessor = w
 	}
 	return t
 }

@@ -28,6 +28,11 @@ func (c *checker) checkAppliedWrite(t *timeline, index int) {
 		c.expect(Serializable, predecessor.getShadowID() == 0,
 			"a condition passed at %v although the shadow existed: %v", &w.position, w.request)
 	}
+	if kind := w.request.Kind; kind == Patch || kind == PutIf {
+		c.Counts["applied "+kind.String()]++
+		c.expect(Serializable, predecessor.findDocumentConflict(kind) == 0,
+			"a write passed at %v although its document was absent or its IF was false: %v", &w.position, w.request)
+	}
 	c.checkHandovers(w)
 	if w.receipt == nil {
 		c.Counts["applied without a receipt"]++
@@ -118,7 +123,7 @@ func (c *checker) checkFinalState(t *timeline) {
 		last = t.applied[len(t.applied)-1]
 	}
 	isEqual := final.HeadID == last.id && final.Position == last.position && final.ShadowID == last.getShadowID() &&
-		final.Counter == last.counter
+		final.Counter == last.counter && final.ShadowPatches == last.patches
 	c.expect(FinalState, isEqual, "item %+v should end with write %d at %v and counter %d: %v", t.item, last.id,
 		last.position, last.counter, final)
 }
@@ -126,6 +131,10 @@ func (c *checker) checkFinalState(t *timeline) {
 // checkConflict verifies that the version in a failed condition had been replaced. The client had
 // observed that version before it sent the request.
 func (c *checker) checkConflict(t *timeline, r *Record) {
+	if r.Kind == Patch || r.Kind == PutIf {
+		c.checkDocumentConflict(t, r)
+		return
+	}
 	if r.Kind == Claim {
 		hasCause := slices.ContainsFunc(t.applied, func(w *write) bool {
 			return w.getShadowID() != 0 && w.firstStart < r.End
