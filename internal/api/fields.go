@@ -1,5 +1,7 @@
 package api
 
+import "slices"
+
 // MaxFieldConditions limits the IF conditions of one operation.
 const MaxFieldConditions = 64
 
@@ -35,9 +37,9 @@ type FieldCondition struct {
 	IsNow bool
 }
 
-// CheckDocumentSupport returns the error for a PATCH or an IF, unless every node of clusterVersion can decode one.
-func CheckDocumentSupport(clusterVersion int) *Error {
-	if clusterVersion >= ClusterVersion5 {
+// CheckClusterVersion returns an error if r has a PATCH or an IF, which a node of clusterVersion may be unable to decode.
+func (r *Request) CheckClusterVersion(clusterVersion int) *Error {
+	if clusterVersion >= ClusterVersion5 || !slices.ContainsFunc(r.Operations, func(o Operation) bool { return o.ReadsDocument() }) {
 		return nil
 	}
 	return Errorf(CodeErr, "PATCH and IF need cluster version %d, but the cluster has version %d: "+

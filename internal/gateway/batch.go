@@ -69,6 +69,8 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 		}
 		if call.IsAbandoned() {
 			g.failCall(call, ErrAbandoned)
+		} else if err := call.Request.CheckClusterVersion(g.view.State.GetClusterVersion()); err != nil {
+			g.failCall(call, err) // An older leader could not decode the batch.
 		} else {
 			g.sendCall(call, now)
 		}

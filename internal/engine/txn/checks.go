@@ -25,8 +25,8 @@ type catalogChecks struct {
 
 func (c *catalogChecks) evaluate(current *catalog, r *prefetchedRequest) {
 	c.catalog, c.accessError = current, auth.CheckRequest(current.state, r.Request)
-	if c.accessError == nil && r.transaction.HasDocuments() {
-		c.accessError = api.CheckDocumentSupport(current.state.GetClusterVersion())
+	if c.accessError == nil {
+		c.accessError = r.CheckClusterVersion(current.state.GetClusterVersion())
 	}
 	if r.Kind == api.KindWrite {
 		c.fenceError, c.tableError = c.resolveTables(r)

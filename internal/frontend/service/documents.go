@@ -8,7 +8,7 @@ import (
 )
 
 // checkDocumentSyntax parses the patches, IF conditions and FIELDS of a request that is within the limits of Validate.
-func (a Access) checkDocumentSyntax(request *api.Request) error {
+func checkDocumentSyntax(request *api.Request) error {
 	if request.Fields != nil {
 		_, err := document.ParseProjection(request.Fields)
 		return err
@@ -16,9 +16,6 @@ func (a Access) checkDocumentSyntax(request *api.Request) error {
 	for i := range request.Operations {
 		if !request.Operations[i].ReadsDocument() {
 			continue
-		}
-		if err := api.CheckDocumentSupport(a.state.GetClusterVersion()); err != nil {
-			return err
 		}
 		err := document.CheckOperation(&request.Operations[i])
 		if err != nil && len(request.Operations) > 1 {

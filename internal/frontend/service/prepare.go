@@ -73,7 +73,7 @@ func (a Access) prepareRequest(request *api.Request, idText []byte) error {
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	if err := a.checkDocumentSyntax(request); err != nil {
+	if err := checkDocumentSyntax(request); err != nil {
 		return err
 	}
 	request.User = a.identity.Name

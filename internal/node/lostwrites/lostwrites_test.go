@@ -142,10 +142,11 @@ func (c *modelCluster) commit(operations ...api.Operation) error {
 		}
 		counter, _ := strconv.ParseInt(string(row.value), 10, 64)
 		values := [][]byte{operation.Value, nil, strconv.AppendInt(nil, counter+operation.Delta, 10)}
+		values = append(values, nil, slices.Concat(row.value, operation.Value)) // A patch appends its text.
 		if operation.Kind == api.OpAdd {
 			c.results = append(c.results, counter+operation.Delta)
 		}
-		if operation.Kind == api.OpPut || operation.Kind == api.OpDelete {
+		if operation.Kind == api.OpPut || operation.Kind == api.OpDelete || operation.Kind == api.OpPatch {
 			row.replacedAt = c.last
 		}
 		if operation.Kind != api.OpCheck {
