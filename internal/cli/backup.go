@@ -155,19 +155,36 @@ func (c *RestoreCommand) Run(ctx context.Context) error {
 
 // RecoverCommand is `quorate recover`.
 type RecoverCommand struct {
-	From []string `required:"" sep:"none" placeholder:"D" help:"The data directory of a stopped, surviving node. Repeat it for each one."`
-	Yes  bool     `help:"Create the cluster. Without it, only print what survives and what may be lost."`
+	From    []string         `required:"" sep:"none" placeholder:"D" help:"The data directory of a stopped, surviving node. Repeat it for each one."`
+	Yes     bool             `help:"Create the cluster. Without it, only print what survives and what may be lost."`
+	InPlace bool             `xor:"mode" help:"Keep each survivor's store, in its own directory. It needs --config, and neither --node nor --data-dir."`
+	Join    backup.JoinToken `xor:"mode" placeholder:"TOKEN" help:"Keep this survivor's store for the cluster that --in-place has created on another machine."`
 	TargetFlags
 }
 
 // Run implements the command.
 func (c *RecoverCommand) Run(ctx context.Context) (err error) {
-	recovery, err := backup.OpenRecovery(c.From)
+	cluster, err := c.loadInPlaceConfig()
+	if err != nil {
+		return err
+	}
+	recovery, err := backup.OpenRecoveryWith(c.From, cluster.Tuning.GetStoreOptions())
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, recovery.Close()) }()
-	if c.Yes {
+	switch {
+	case !c.Yes:
+	case c.Join.ClusterID != "":
+		if err := recovery.JoinCluster(c.Join); err != nil {
+			return err
+		}
+		return c.newConsole().PrintJoin(c.Join)
+	case c.InPlace:
+		if err := recovery.ConvertInPlace(ctx, cluster.GetMembers()); err != nil {
+			return err
+		}
+	default:
 		progress := c.newConsole().NewStepProgress()
 		target, err := c.loadTarget(progress)
 		if err != nil {
@@ -180,4 +197,17 @@ func (c *RecoverCommand) Run(ctx context.Context) (err error) {
 		}
 	}
 	return c.newConsole().PrintRecovery(&recovery.Result, recovery.GetHolderName(), c.Yes)
+}
+
+// loadInPlaceConfig returns the default settings unless the command is to change the survivors' stores.
+func (c *RecoverCommand) loadInPlaceConfig() (*config.Config, error) {
+	switch {
+	case (c.InPlace || c.Join.ClusterID != "") && (c.Node != "" || c.DataDir != ""):
+		return nil, errors.New("--in-place and --join keep each node's name and directory; omit --node and --data-dir")
+	case !c.InPlace || !c.Yes:
+		return &config.Config{Tuning: config.NewDefaultTuning()}, nil
+	case c.Config == "":
+		return nil, errors.New("--in-place needs --config, the new cluster's configuration file")
+	}
+	return config.Load(c.Config)
 }

@@ -43,6 +43,8 @@ type Membership struct {
 	// Departing names the member that the pending change deleted. Members still lists it on a node that has not applied
 	// Version.
 	Departing string `json:",omitempty"`
+	// ReplacedClusterID is that of State.
+	ReplacedClusterID string `json:",omitempty"`
 }
 
 // GetMember returns the member in slot node, or nil.
@@ -72,7 +74,7 @@ func (r Membership) HasOneMember() bool {
 
 // GetMembership returns the cluster's identity and members.
 func (s *State) GetMembership() Membership {
-	return Membership{s.ClusterID, s.MembershipVersion, s.Members, s.Departing}
+	return Membership{s.ClusterID, s.MembershipVersion, s.Members, s.Departing, s.ReplacedClusterID}
 }
 
 // GetMember returns the member in slot node, or nil.

@@ -17,6 +17,8 @@ type State struct {
 	// which no request depends.
 	GrantUpdateCount uint64 `json:",omitempty"`
 	ClusterID        string
+	// ReplacedClusterID names the cluster whose nodes `recover --in-place` has turned into this one.
+	ReplacedClusterID string `json:",omitempty"`
 	// ClusterVersion is read with GetClusterVersion. It is 0 in a state of release 0.2.0.
 	ClusterVersion int `json:",omitempty"`
 	// UpgradeEpoch is the epoch in which the cluster version reached api.ClusterVersion4, or 0 if it has begun there.

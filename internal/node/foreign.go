@@ -74,6 +74,21 @@ func (i *instance) checkMembership(ctx context.Context, offerMembership func(met
 	return nil
 }
 
+// checkNotReplaced asks the configured nodes, once at each start, whether they have been recovered in place from this
+// node's cluster. The lost nodes may return together, and would then serve the old cluster beside the new one. A cluster
+// that has kept running is not stopped, because it may be the one that clients use.
+func (i *instance) checkNotReplaced() {
+	n := i.node
+	clusterID := n.discovery.membership.Load().ClusterID
+	for result := range n.probePeers(i.ctx) {
+		if other := result.Membership; other != nil && other.ReplacedClusterID == clusterID {
+			i.fail(fmt.Errorf("%w: %s holds cluster %s, which node %q has replaced with cluster %s through `quorate recover`; "+
+				"move the directory aside, and add this machine to the new cluster", control.ErrForeignDisk,
+				n.directory.Path, clusterID, result.name, other.ClusterID))
+		}
+	}
+}
+
 // canLeaveCluster reports whether the node holds nothing of its cluster, and has never taken part in it.
 func (i *instance) canLeaveCluster() bool { return i.startedEmpty && i.view.Load() == nil }
 

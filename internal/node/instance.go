@@ -114,6 +114,7 @@ func (i *instance) run(ctx context.Context) error {
 		i.data.start()
 	}
 	i.controlLoop.Start(i.machines.Control)
+	i.watchers.Go(i.checkNotReplaced)
 	i.watchers.Go(i.watchMembership)
 	i.watchers.Go(i.watchDisk)
 	i.watchers.Go(i.watchSetAside)

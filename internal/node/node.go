@@ -72,6 +72,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.directory.Close()) }()
+	if err := n.directory.CheckNoRecovery(); err != nil {
+		return err
+	}
 	stopFaults := n.followFaultFile()
 	defer stopFaults()
 	n.metrics = newMetrics(n)

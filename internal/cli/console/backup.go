@@ -58,8 +58,16 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 			c.printNote("Warning: %s.", warning)
 		}
 	}
+	if result.LogTime.UnixMilli() > 0 {
+		fields["log_time"] = formatLogTime(result.LogTime)
+	}
 	if isCreated {
-		fields["cluster_id"], fields["row_count"], fields["merged_count"] = state.ClusterID, result.RowCount, result.MergedCount
+		fields["cluster_id"], fields["merged_count"] = state.ClusterID, result.MergedCount
+		if result.Join != nil {
+			fields["join"] = result.Join
+		} else {
+			fields["row_count"] = result.RowCount
+		}
 		if len(result.Undecided) > 0 {
 			fields["undecided"] = result.Undecided
 		}
@@ -69,6 +77,9 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 	}
 	return c.printResult(fields, func(r report) {
 		r.addLine("The data of %s reaches position %s.", source, result.Position)
+		if logTime, isKnown := fields["log_time"]; isKnown {
+			r.addLine("That position was logged at %s.", logTime)
+		}
 		if replay := result.Replay; replay != nil {
 			r.addLine("Replayed %d archived entries, up to %s.", replay.EntryCount, formatLogTime(replay.LogTime))
 		}
@@ -94,11 +105,26 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 		r.addLine("Lost, if there were any: writes and catalog changes of later epochs.")
 		if !isCreated {
 			r.addLine("No cluster was created. To create one, add --yes, --config, --node and --data-dir.")
+			r.addLine("To keep the survivors' stores instead, add --yes, --config and --in-place.")
+			return
+		}
+		if result.Join != nil {
+			r.addLine("Created cluster %s in place, after merging %d orphaned writes.", state.ClusterID, result.MergedCount)
+			r.addLine("For each survivor that --from has not named, run: quorate recover --from DIRECTORY --join %v --yes",
+				result.Join)
+			r.addLine("Then start every node with the new configuration; 'quorate init' is not needed.")
 			return
 		}
 		r.addLine("Created cluster %s with %d rows, after merging %d orphaned writes.", state.ClusterID, result.RowCount,
 			result.MergedCount)
 		r.addLine("The other nodes start with empty data directories and rebuild from this one; 'quorate init' is not needed.")
+	})
+}
+
+// PrintJoin confirms that survivors belong to the cluster of token.
+func (c *Console) PrintJoin(token backup.JoinToken) error {
+	return c.printResult(map[string]any{"joined": true, "cluster_id": token.ClusterID}, func(r report) {
+		r.addLine("The data now belongs to cluster %s. Start the node with the new configuration.", token.ClusterID)
 	})
 }
 

@@ -29,13 +29,20 @@ type Recovery struct {
 	orphans []frameRange
 	// hasPendingLoss says that the failover which has ended the log's last epoch may have lost safe entries.
 	hasPendingLoss bool
+	// extendsLog says that the holder's log gets each frame that the recovery applies.
+	extendsLog bool
 }
 
 // OpenRecovery locks and examines the data directories at paths. It changes none of their data.
 func OpenRecovery(paths []string) (*Recovery, error) {
+	return OpenRecoveryWith(paths, kvstore.Options{})
+}
+
+// OpenRecoveryWith is OpenRecovery for ConvertInPlace, which needs the options of Target.Store.
+func OpenRecoveryWith(paths []string, options kvstore.Options) (*Recovery, error) {
 	r := &Recovery{}
 	for _, path := range paths {
-		if err := r.addSurvivor(path); err != nil {
+		if err := r.addSurvivor(path, options); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), r.Close())
 		}
 	}
@@ -51,7 +58,10 @@ func OpenRecovery(paths []string) (*Recovery, error) {
 	}
 	err := errors.New("none of the directories belongs to a data node")
 	if r.holder != nil {
-		err = r.planLosses()
+		r.LogTime = r.holder.findLogTime(r.Position)
+		if err = r.planLosses(); err == nil {
+			err = r.addInterruptedLosses()
+		}
 	}
 	if err = errors.Join(err, r.checkSetAside()); err != nil {
 		return nil, errors.Join(err, r.Close())
@@ -106,8 +116,8 @@ func (r *Recovery) readLoggedCatalog() (_ *logentry.Catalog, sequence uint64, _ 
 	return logged, sequence, err
 }
 
-func (r *Recovery) addSurvivor(path string) error {
-	s := &survivor{}
+func (r *Recovery) addSurvivor(path string, options kvstore.Options) error {
+	s := &survivor{storeOptions: options}
 	r.survivors = append(r.survivors, s)
 	switch err := s.openFiles(path); {
 	case err != nil:
@@ -184,17 +194,23 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 		manifest := checkpoint.GetManifest()
 		err := installCheckpoint(ctx, data, manifest, io.NewSectionReader(checkpoint, 0, manifest.GetSize()), target.Progress)
 		if err == nil {
-			err = r.applyLog(ctx, data, old)
-		}
-		if err == nil {
-			err = r.commitIntents(data, old.History)
-		}
-		for i := 0; err == nil && i < len(old.Fences); i++ {
-			err = r.mergeOrphans(ctx, data, &old.Fences[i], r.orphans[i])
+			err = r.fillStore(ctx, data, old)
 		}
 		return errors.Join(err, r.deriveState(old, target))
 	})
 	return errors.Join(err, checkpoint.Close())
+}
+
+// fillStore brings data, which has the contents of the holder's store, to the state with which the new cluster begins.
+func (r *Recovery) fillStore(ctx context.Context, data *kvstore.Store, old *metadata.State) error {
+	err := r.applyLog(ctx, data, old)
+	if err == nil {
+		err = r.commitIntents(data, old.History)
+	}
+	for i := 0; err == nil && i < len(old.Fences); i++ {
+		err = r.mergeOrphans(ctx, data, &old.Fences[i], r.orphans[i])
+	}
+	return err
 }
 
 // isAtEpochEnd reports whether a known failover has ended the last epoch of the log exactly at Position, and
@@ -219,6 +235,10 @@ func (r *Recovery) listRevoked(ctx context.Context, old *metadata.State) ([]uint
 // applyLog commits every entry that neither an abort record nor a known failover has aborted.
 func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metadata.State) error {
 	aborted, err := r.listRevoked(ctx, old)
+	var revocation logentry.Frame
+	if err == nil && r.extendsLog {
+		revocation, err = r.appendRevocation(slices.Sorted(slices.Values(aborted)))
+	}
 	if err != nil {
 		return err
 	}
@@ -229,7 +249,7 @@ func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metad
 	}
 	slices.Sort(aborted)
 	examineFrame := r.newTailExaminer(aborted, r.isAtEpochEnd(old.History))
-	return r.unapplied.visitFrames(ctx, func(frame *logentry.Frame) error {
+	err = r.unapplied.visitFrames(ctx, func(frame *logentry.Frame) error {
 		if err := examineFrame(frame); err != nil {
 			return err
 		}
@@ -237,6 +257,10 @@ func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metad
 		end, _ := slices.BinarySearch(aborted, frame.LastIndex+1)
 		return data.Apply([]logentry.Frame{*frame}, aborted[start:end])
 	})
+	if err != nil || !r.extendsLog {
+		return err
+	}
+	return data.Apply([]logentry.Frame{revocation}, nil)
 }
 
 func (r *Recovery) mergeOrphans(
@@ -277,16 +301,26 @@ func (r *Recovery) commitIntents(data *kvstore.Store, history metadata.History) 
 
 func (r *Recovery) applyCopy(data *kvstore.Store, logged *logentry.Entry) error {
 	// This machine's clock alone must not advance the log's time, which never decreases.
-	return data.Apply([]logentry.Frame{r.encodeNextCopy(logged, time.UnixMilli(data.GetAppliedMillis()))}, nil)
+	frames := []logentry.Frame{r.encodeNextCopy(logged, time.UnixMilli(data.GetAppliedMillis()))}
+	if r.extendsLog {
+		if err := r.holder.log.Append(frames); err != nil {
+			return err
+		}
+	}
+	return data.Apply(frames, nil)
 }
 
 // encodeNextCopy counts logged as merged, and returns its frame.
 func (r *Result) encodeNextCopy(logged *logentry.Entry, logTime time.Time) logentry.Frame {
 	r.MergedCount++
-	header := logentry.Header{
-		Epoch: r.mergeEpoch, FirstIndex: r.Position.Index + r.MergedCount, UnixMillis: logTime.UnixMilli(),
-	}
-	return logentry.EncodeFrame(header, []*logentry.Entry{logged}, logentry.CompressionNone)
+	return logentry.EncodeFrame(r.takeNextHeader(logTime), []*logentry.Entry{logged}, logentry.CompressionNone)
+}
+
+// takeNextHeader counts one more entry of mergeEpoch, and returns the header of its frame.
+func (r *Result) takeNextHeader(logTime time.Time) logentry.Header {
+	r.appendedCount++
+	index := r.Position.Index + r.appendedCount
+	return logentry.Header{Epoch: r.mergeEpoch, FirstIndex: index, CommitIndex: index - 1, UnixMillis: logTime.UnixMilli()}
 }
 
 // Close releases the directories.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -24,6 +25,8 @@ import (
 // survivor is the data directory of a stopped node.
 type survivor struct {
 	*control.DiskInfo
+	directory    *datadir.Directory
+	storeOptions kvstore.Options
 	// store and log are nil for a witness. logState has the headers above the store's applied position.
 	store    *kvstore.Store
 	log      storage.Log
@@ -41,6 +44,7 @@ func (s *survivor) openFiles(path string) error {
 	if err != nil {
 		return err
 	}
+	s.directory = directory
 	s.closers = append(s.closers, directory, ownerRestorer(path))
 	rejected, err := directory.ListRejected()
 	if err == nil {
@@ -75,7 +79,7 @@ func findControlRecords(directory *datadir.Directory, setAside []datadir.Rejecte
 }
 
 func (s *survivor) openData(path string) (err error) {
-	if s.store, err = kvstore.Open(datadir.GetStorePath(path), kvstore.Options{}); err != nil {
+	if s.store, err = kvstore.Open(datadir.GetStorePath(path), s.storeOptions); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.store)
@@ -108,6 +112,17 @@ func (s *survivor) completeHistory() error {
 	start := metadata.EpochStart{Epoch: last.Epoch, FirstIndex: firstIndex, Leader: s.Self}
 	state.Epoch, state.History = max(state.Epoch, last.Epoch), append(state.History.CutAt(firstIndex-1), start)
 	return err
+}
+
+// findLogTime returns the time of the log at last, which is not before the store's position.
+func (s *survivor) findLogTime(last api.Position) time.Time {
+	unixMillis := s.store.GetAppliedMillis()
+	for _, header := range s.logState.Headers {
+		if header.LastIndex <= last.Index {
+			unixMillis = max(unixMillis, header.UnixMillis)
+		}
+	}
+	return time.UnixMilli(unixMillis)
 }
 
 func (s *survivor) closeFiles() (err error) {

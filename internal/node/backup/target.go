@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,6 +57,10 @@ type Result struct {
 	State *metadata.State
 	// Position is the end of what survives of the old cluster's log.
 	Position api.Position
+	// LogTime is the time of the log at Position. Only a recovery sets it.
+	LogTime time.Time
+	// Join is nil unless the cluster was recovered in place. RowCount is then unknown.
+	Join *JoinToken
 	// Losses holds the elements of State.Losses that the old cluster did not have.
 	Losses                []metadata.Loss
 	RowCount, MergedCount uint64
@@ -71,6 +76,8 @@ type Result struct {
 	archive *archive.Archive
 	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
 	mergeEpoch uint64
+	// appendedCount is the number of entries of mergeEpoch.
+	appendedCount uint64
 	// omittedNames holds the names of Replay.OmittedTables.
 	omittedNames     []string
 	setAsideWarnings []string
@@ -137,11 +144,11 @@ func (r *Result) deriveState(old *metadata.State, target *Target) (err error) {
 	r.extendLastTailLoss(old)
 	previous, last := *old, r.Position
 	previous.Epoch, previous.Losses = r.mergeEpoch, slices.Concat(old.Losses, r.Losses)
-	if r.MergedCount > 0 {
+	if r.appendedCount > 0 {
 		previous.History = append(old.History.CutAt(last.Index), metadata.EpochStart{
 			Epoch: previous.Epoch, FirstIndex: last.Index + 1, Leader: api.NoNode,
 		})
-		last = api.Position{Epoch: previous.Epoch, Index: last.Index + r.MergedCount}
+		last = api.Position{Epoch: previous.Epoch, Index: last.Index + r.appendedCount}
 	}
 	r.State, err = metadata.NewRecoveredState(rand.Text(), target.Members, target.Name, &previous, last)
 	if err != nil {
@@ -170,12 +177,17 @@ func (t *Target) createNode(ctx context.Context, result *Result, fill func(*kvst
 		if err = errors.Join(err, data.Close()); err != nil {
 			return err
 		}
-		disk, err := filedisk.Open(datadir.GetControlPath(t.Directory))
-		if err != nil {
-			return err
-		}
-		return errors.Join(control.Bootstrap(disk, result.State, t.Name), disk.Close())
+		return bootstrapControl(datadir.GetControlPath(t.Directory), result.State, t.Name)
 	})
+}
+
+// bootstrapControl writes the first control records of the member called name to the directory at path.
+func bootstrapControl(path string, state *metadata.State, name string) error {
+	disk, err := filedisk.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(control.Bootstrap(disk, state, name), disk.Close())
 }
 
 var errNoDictionary = errors.New("which no catalog has")

@@ -1,0 +1,180 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/datadir"
+)
+
+// A recovery in place copies and scans no store, so its duration does not depend on the size of the data.
+//
+// The holder becomes the first node of the new cluster in its own directory. Whatever the recovery decides is also
+// appended to its log: the writes that it aborts, in one frame, and then the writes that it merges. So the log of any
+// other survivor is a prefix of the new one. That survivor only changes its cluster, joins as a new incarnation that has
+// kept its files, and catches up from the log. See journal/recovery-in-place.md.
+
+// JoinToken names a cluster that was recovered in place, and the end of the old log that it continues.
+type JoinToken struct {
+	ClusterID string
+	Position  api.Position
+}
+
+func (t JoinToken) String() string { return fmt.Sprintf("%s@%v", t.ClusterID, t.Position) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (t JoinToken) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *JoinToken) UnmarshalText(text []byte) (err error) {
+	clusterID, position, _ := strings.Cut(string(text), "@")
+	t.ClusterID = clusterID
+	if t.Position, err = api.ParsePosition(position); err != nil || clusterID == "" {
+		return fmt.Errorf("invalid token %.80q, expected CLUSTER_ID@POSITION as `recover --in-place` has printed it", text)
+	}
+	return nil
+}
+
+// ConvertInPlace makes the holder the first node of a new cluster of members, and the other data nodes among the survivors
+// further members of it. Call it at most once, instead of CreateCluster.
+func (r *Recovery) ConvertInPlace(ctx context.Context, members []metadata.Member) error {
+	old, holder, target := r.State, r.holder, &Target{Members: members, Name: r.holder.Name}
+	for _, s := range r.survivors {
+		if err := s.checkKeepable(); err != nil {
+			return err
+		}
+		if member := (metadata.Membership{Members: members}).FindMember(s.Name); s.store != nil &&
+			(member == nil || !member.Role.HasData()) {
+			return fmt.Errorf("the configuration has no data node %q, whose directory is %s", s.Name, s.directory.Path)
+		}
+	}
+	// The first derivation validates target before any change.
+	if err := r.deriveState(old, target); err != nil {
+		return err
+	}
+	err := holder.directory.BeginRecovery(datadir.Recovery{ClusterID: old.ClusterID, Losses: r.Losses})
+	if err == nil {
+		err = r.cutHolderLog(old)
+	}
+	if err == nil {
+		r.extendsLog = true
+		err = r.fillStore(ctx, holder.store, old)
+	}
+	if err == nil {
+		err = errors.Join(holder.store.Flush(), r.deriveState(old, target))
+	}
+	if err == nil {
+		r.State.ReplacedClusterID = old.ClusterID
+		err = holder.directory.ChangeCluster(r.State.ClusterID, holder.Name, func(path string) error {
+			return bootstrapControl(path, r.State, holder.Name)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	r.Join = &JoinToken{r.State.ClusterID, r.Position}
+	for _, s := range r.survivors {
+		if s != holder && s.store != nil {
+			err = errors.Join(err, s.directory.ChangeCluster(r.State.ClusterID, s.Name, nil))
+		}
+	}
+	return err
+}
+
+// cutHolderLog makes the holder's log end at Position. The frames beyond that move to orphan logs, so the merges are
+// planned again.
+func (r *Recovery) cutHolderLog(old *metadata.State) (err error) {
+	holder := r.holder
+	if holder.logState.Last == r.Position {
+		return nil
+	}
+	var epochs []uint64
+	for _, header := range holder.logState.Headers {
+		epochs = append(epochs, header.Epoch)
+	}
+	if err := holder.log.Truncate(r.Position, slices.Compact(epochs)); err != nil {
+		return err
+	}
+	holder.logState, err = holder.log.LoadState(holder.store.GetApplied().Index)
+	planned := r.Result
+	r.State, r.orphans = old, nil
+	for i := 0; err == nil && i < len(old.Fences); i++ {
+		err = r.planMerge(&old.Fences[i])
+	}
+	r.Result = planned
+	return err
+}
+
+// appendRevocation logs the frame that follows Position. It commits the old log, except for the entries at revoked.
+func (r *Recovery) appendRevocation(revoked []uint64) (logentry.Frame, error) {
+	header := r.takeNextHeader(r.LogTime)
+	header.Aborted = revoked
+	frame := logentry.EncodeFrame(header, []*logentry.Entry{{Kind: logentry.KindNoop}}, logentry.CompressionNone)
+	return frame, r.holder.log.Append([]logentry.Frame{frame})
+}
+
+// JoinCluster makes each survivor a member of the cluster that token names, with the files that it has. It changes
+// nothing unless all of them can keep those.
+func (r *Recovery) JoinCluster(token JoinToken) error {
+	for _, s := range r.survivors {
+		if s.store == nil {
+			return fmt.Errorf("node %q has no data; it joins with an empty directory", s.Name)
+		}
+		if s.State.ClusterID == token.ClusterID {
+			return fmt.Errorf("node %q already belongs to cluster %s", s.Name, token.ClusterID)
+		}
+		if err := errors.Join(s.checkKeepable(), s.directory.CheckNoRecovery()); err != nil {
+			return err
+		}
+		end := metadata.Extent{Last: s.logState.Last, Orphans: s.logState.Orphans}.FindEnd()
+		if end.Index > token.Position.Index || end.Epoch > token.Position.Epoch || len(s.logState.Orphans) > 0 {
+			return fmt.Errorf("node %q holds writes up to %v that the new cluster, which continues %v, may lack. To keep "+
+				"them, recover from this directory, and start the other nodes empty. To give them up, start this node "+
+				"empty", s.Name, end, token.Position)
+		}
+	}
+	var err error
+	for _, s := range r.survivors {
+		err = errors.Join(err, s.directory.ChangeCluster(token.ClusterID, s.Name, nil))
+	}
+	return err
+}
+
+// checkKeepable returns an error unless the survivor's own log continues its store, and has every record by which that
+// store has skipped an entry. A checkpoint comes without them, and the recovery would commit that entry on other nodes.
+func (s *survivor) checkKeepable() error {
+	if s.store == nil {
+		return nil
+	}
+	state := &s.logState
+	_, isExtended := s.log.(extendedLog)
+	if !isExtended && state.Last.Index > state.Base.Index && state.Last.Index >= s.store.GetApplied().Index {
+		frames, err := s.log.Read(state.Last.Index, 1)
+		if err != nil || frames[0].CommitIndex >= state.Base.Index {
+			return err
+		}
+	}
+	return fmt.Errorf("node %q stopped during a rebuild or a repair, so it cannot keep its store. Use the other survivors "+
+		"and start this node empty, or recover without --in-place", s.Name)
+}
+
+// addInterruptedLosses adds what an interrupted recovery of the holder had found.
+func (r *Recovery) addInterruptedLosses() error {
+	interrupted, err := r.holder.directory.ReadRecovery()
+	if interrupted == nil || interrupted.ClusterID != r.State.ClusterID {
+		return err
+	}
+	r.Losses = slices.DeleteFunc(r.Losses, func(loss metadata.Loss) bool {
+		return slices.ContainsFunc(interrupted.Losses, func(other metadata.Loss) bool {
+			return other.Epoch == loss.Epoch && other.AfterIndex == loss.AfterIndex && slices.Equal(other.Tables, loss.Tables)
+		})
+	})
+	r.Losses = slices.Concat(interrupted.Losses, r.Losses)
+	return nil
+}
