@@ -47,6 +47,9 @@ type ReplicaStatus struct {
 	Detail string `json:"detail,omitempty"`
 	// DiskFull says that the node's free space is below its reserve.
 	DiskFull bool `json:"disk_full,omitempty"`
+	// ReadReplica says that the node counts toward no rule. Source is then the node that feeds it, if it is reachable.
+	ReadReplica bool   `json:"read_replica,omitempty"`
+	Source      string `json:"source,omitempty"`
 	// SetAsideBytes is the size of the node's rejected-* directories.
 	SetAsideBytes uint64 `json:"set_aside_bytes,omitempty"`
 }

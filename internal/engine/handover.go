@@ -87,6 +87,8 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 	now, view := l.engine.host.Now(), &l.engine.view
 	member, successors := view.State.FindMember(name), l.selectSuccessors(now)
 	switch {
+	case member != nil && member.Role == metadata.RoleReadReplica:
+		return api.Errorf(api.CodeErr, "node %q is a read replica, which cannot lead; promote it first", name)
 	case member == nil || !member.Role.IsVotingReplica():
 		return api.Errorf(api.CodeErr, "%.128q is not a data node", name)
 	case !(successors & view.State.GetTopology().GetNodes()).Contains(member.ID):

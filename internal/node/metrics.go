@@ -246,6 +246,10 @@ func (w sampleWriter) writeLeaderStatus(status *api.LeaderStatus) {
 			float64(replica.DurableIndex), "replica", replica.Name)
 		w.writeGauge("quorate_replica_state", "1 for a replica's current state.", 1, "replica", replica.Name, "state",
 			replica.State)
+		if replica.ReadReplica {
+			w.writeGauge("quorate_read_replica", "1 for each read replica, with the node that feeds it.", 1,
+				"replica", replica.Name, "source", replica.Source)
+		}
 	}
 	for _, scope := range status.Scopes {
 		w.writeFlag("quorate_scope_degraded", "1 if a later step than the first is in force.", scope.Degraded, "scope",

@@ -141,7 +141,7 @@ func (c *compiler) resolveGroups(list *groupList) (text string, groups []Group) 
 		matches := c.topology.findGroups(removeQuotes(syntax.Name.Value))
 		switch {
 		case len(matches) == 0:
-			c.fail(syntax.Name.Pos, "unknown group %q", syntax.Name.Value)
+			c.fail(syntax.Name.Pos, "unknown group %q: no voting data node is in it", syntax.Name.Value)
 		case len(matches) > 1:
 			c.fail(syntax.Name.Pos, "group %q is ambiguous: write %q or %q", syntax.Name.Value, matches[0].Name,
 				matches[1].Name)

@@ -96,6 +96,9 @@ func (r report) addNodes(nodes []client.NodeStatus, hasLeader bool) {
 		if node.Role == "read_replica" {
 			state += ", read replica"
 		}
+		if node.Source != "" {
+			state += " fed by " + node.Source
+		}
 		if hasLeader && node.Role != "witness" {
 			var durable, applied any = node.DurableIndex, node.AppliedIndex
 			if node.LagUnknown && node.DurableIndex == 0 {

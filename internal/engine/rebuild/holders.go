@@ -60,6 +60,10 @@ func (h *logHolders) releaseHolder(node api.NodeID) {
 // handlePinned answers an announcement. copied is the manifest of the copy in progress, or nil.
 func (h *logHolders) handlePinned(from api.NodeID, pinnedIndex uint64, copied *storage.Manifest) {
 	h.nodes = h.nodes.Without(from)
+	if h.unusableHolders.Contains(from) {
+		h.releaseHolder(from)
+		return
+	}
 	reply := message{kind: kindLogProgress, index: h.getHeldIndex()}
 	if copied != nil {
 		// The source yields to the others, because its disk also has the checkpoint.

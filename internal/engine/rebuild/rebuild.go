@@ -63,6 +63,8 @@ type environment struct {
 	log         LogRange
 	// followers are the data nodes other than this one and the leader.
 	followers api.NodeSet
+	// unusableHolders cannot feed this node, so their pins would only keep it from the checkpoint that it needs.
+	unusableHolders api.NodeSet
 }
 
 // getMinUsableBytes returns the usableBytes below which a checkpoint or a pin that begins now is released.
@@ -105,6 +107,9 @@ func (t *Transfer) SetUsableBytes(byteCount int64) { t.source.usableBytes = byte
 
 // SetFollowers records the data nodes other than this one and the leader. A target asks them to pin their log.
 func (t *Transfer) SetFollowers(nodes api.NodeSet) { t.source.followers = nodes }
+
+// SetUnusableHolders records the nodes that cannot feed this one. A change of role may have left one with a pin.
+func (t *Transfer) SetUnusableHolders(nodes api.NodeSet) { t.source.unusableHolders = nodes }
 
 // Receive handles a message from host.ChannelRebuild. A damaged message is treated as lost.
 func (t *Transfer) Receive(from api.NodeID, payload []byte) {

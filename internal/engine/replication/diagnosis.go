@@ -100,7 +100,10 @@ func (p *Progress) GetStatus(now host.Time, node api.NodeID) api.ReplicaStatus {
 	status := api.ReplicaStatus{
 		Name: r.member.Name, State: "streaming", DurableIndex: r.Durable, AppliedIndex: r.Applied,
 		LagMillis: api.ConvertToMillis(lag), LagUnknown: !isLagKnown, Detail: p.ExplainLag(now, node),
-		DiskFull: p.GetDiskFull(now).Contains(node),
+		DiskFull: p.GetDiskFull(now).Contains(node), ReadReplica: r.isReadReplica(),
+	}
+	if status.ReadReplica && p.states.IsReachable(now, node) {
+		status.Source = p.state.GetNodeName(r.Source)
 	}
 	switch {
 	case node == p.state.Leader:
@@ -111,7 +114,7 @@ func (p *Progress) GetStatus(now host.Time, node api.NodeID) api.ReplicaStatus {
 		status.State = "unreachable"
 	case r.Rebuilding:
 		status.State = "rebuilding"
-	case p.states.GetState(node) == replicastate.CatchingUp || lag > replicastate.MaxLiveLag:
+	case p.states.GetState(node) == replicastate.CatchingUp || !r.member.CaughtUp || lag > replicastate.MaxLiveLag:
 		status.State = "catching_up"
 	case p.measureApplyLag(r) > maxHealthyApplyLag:
 		status.State = "catching_up"

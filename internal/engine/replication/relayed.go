@@ -39,6 +39,9 @@ func (t *gapTimer) recordArrival(now host.Time) {
 
 // HandleShard accepts a part of the live stream, whichever node has sent it.
 func (f *Follower) HandleShard(now host.Time, from api.NodeID, shard *Shard) error {
+	if f.state.IsReadReplica {
+		return nil // It was sent before a demotion, and may not have committed.
+	}
 	if from == f.state.Source {
 		f.recordTimestamp(now, shard.SentAt)
 	}

@@ -380,6 +380,14 @@ var mutations = []mutation{
 	{"grant_counts_mirror", "engine/commit/waitqueue.go", "gain -= t.MirrorDelay", ""},
 	{"grant_needs_gain", "engine/commit/waitqueue.go", " - t.ConfirmationDelay", ""},
 
+	// Read replicas.
+	{"read_replica_gets_committed_frames", "engine/replication/committed.go", "if !target.isReadReplica {", "if true {"},
+	{"read_replica_awaits_abort_record", "engine/replication/committed.go", "min(notice.CommitIndex, skip.index-1)", "max(notice.CommitIndex, 0*skip.index)"},
+	disableCondition("read_replica_ignores_shards", "engine/replication/relayed.go", "f.state.IsReadReplica"),
+	disableCondition("read_replica_stays_a_learner", "metadata/membership.go", "member.Role == RoleReadReplica"),
+	disableCondition("voter_releases_unusable_pin", "engine/rebuild/holders.go", "h.unusableHolders.Contains(from)"),
+	disableCondition("group_shares_one_feed", "engine/replication/catchup.go", "peer != api.NoNode"),
+
 	// Membership.
 	{"deleted_node_keeps_membership", "control/raftlog.go", "g.isDeleted = true", ""},
 	{"deleted_node_campaigns", "control/raftgroup.go", "g.applyEntries(m.GetEntries()))", "g.applyEntries(m.GetEntries()))\nif g.isDeleted { return }"},
