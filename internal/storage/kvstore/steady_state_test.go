@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -25,6 +26,8 @@ import (
 var (
 	intervalCount   = flag.Int("intervals", 1, "number of intervals of -writes writes in BenchmarkSteadyState")
 	uniformReadRate = flag.Int("uniform-reads", 0, "reads of uniformly drawn rows per second in BenchmarkSteadyState")
+	convertsRows    = flag.Bool("convert", false, "BenchmarkSteadyState preloads in the old format, and converts during its intervals")
+	diskMiB         = flag.Uint64("disk-mib", 0, "size that BenchmarkSteadyState's store sees for its disk; 0 is the real one")
 	readBatchSize   = flag.Int("read-batch", 8, "rows for each GetRows of -uniform-reads")
 	indexMiB        = flag.Int64("index-mib", 0, "Options.IndexBytes in BenchmarkSteadyState; 0 is the default")
 )
@@ -164,6 +167,35 @@ func printMemory(b *testing.B, s *Store) {
 		metrics.RecordIndexBytes>>20, metrics.IndexedRowCount, metrics.RowFilterBytes>>20, metrics.RequestIndexBytes>>20)
 }
 
+func printValueLog(b *testing.B, s *Store, slowestApply time.Duration) {
+	metrics, err := s.GetMetrics()
+	require.NoError(b, err)
+	fmt.Printf("  MB: %d value log, %d of it live, %d unconverted; %d censuses, pressure %.2f, slowest apply %v\n",
+		metrics.ValueLogBytes/1e6, metrics.LiveValueBytes/1e6, metrics.UnconvertedBytes/1e6, metrics.CensusCount, s.GetPressure(),
+		slowestApply.Round(time.Millisecond))
+}
+
+// smallDiskFS reports a disk of totalBytes, unless that is 0, on which one directory is alone. It refuses no write.
+type smallDiskFS struct {
+	vfs.FS
+	totalBytes uint64
+}
+
+func (f smallDiskFS) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
+	if f.totalBytes == 0 {
+		return f.FS.GetDiskUsage(directory)
+	}
+	names, err := f.List(directory)
+	usage := vfs.DiskUsage{TotalBytes: f.totalBytes}
+	for _, name := range names {
+		if info, err := f.Stat(f.PathJoin(directory, name)); err == nil {
+			usage.UsedBytes += uint64(info.Size())
+		}
+	}
+	usage.AvailBytes = f.totalBytes - min(usage.UsedBytes, f.totalBytes)
+	return usage, err
+}
+
 // measureScans prints the time of a range of 100 rows, and the rate of a scan in key order as a backup makes it.
 func measureScans(b *testing.B, s *Store) {
 	const rangeCount, maxScanCount = 1000, 1_000_000
@@ -189,7 +221,9 @@ func measureScans(b *testing.B, s *Store) {
 // BenchmarkSteadyState overwrites a constant number of rows, and prints the cost and the disk use of each interval.
 // Run it with -benchtime=1x. The load is limited to twice -rate.
 func BenchmarkSteadyState(b *testing.B) {
+	*usesOldFormat = *usesOldFormat || *convertsRows
 	s, err := Open(b.TempDir(), Options{
+		FS:              smallDiskFS{vfs.Default, *diskMiB << 20},
 		BlockCacheBytes: *cacheMiB << 20, RowCacheBytes: *cacheMiB << 20, WriteBufferBytes: *bufferMiB << 20,
 		Budget: startBudget(b), IndexBytes: *indexMiB << 20, RequiresOldFormat: isOldFormatTested,
 		// Request records take about a twentieth of the store.
@@ -216,8 +250,10 @@ func BenchmarkSteadyState(b *testing.B) {
 			uint64(metrics.Total().TablesCount)+metrics.BlobFiles.LiveCount+uint64(database.separated.log.GetTotals().FileCount))
 		reads.print()
 		printMemory(b, s)
+		printValueLog(b, s, run.slowestApply)
 	}
 	printInterval(2**preloadCount, 2**writeRate, w.generatePreload, 0)
+	*usesOldFormat = *usesOldFormat && !*convertsRows
 	for range *intervalCount {
 		printInterval(*writeCount, *writeRate, w.generateWrite, *uniformReadRate)
 	}
