@@ -149,14 +149,23 @@ func (a *arena) visitValue(r record, visit func(value []byte) error) error {
 	return nil
 }
 
+// prefetchKeys loads the headers of records and the next cache line, in the way of prefetchBytes.
+//
+//go:noinline
+func (a *arena) prefetchKeys(records []record) (sum byte) {
+	for _, r := range records {
+		data := a.getBytes(address(r))
+		sum += data[0] + data[min(cacheLineBytes, len(data)-1)]
+	}
+	return sum
+}
+
 // prefetchValues loads the first bytes of the values of records, in the way of prefetchBytes.
 //
 //go:noinline
 func (a *arena) prefetchValues(records []record) (sum byte) {
 	const maxPrefetchBytes = 8 * cacheLineBytes
-	for _, r := range records {
-		sum += byte(a.getHeader(r).keySize)
-	}
+	sum = a.prefetchKeys(records)
 	for _, r := range records {
 		value, _ := a.getValue(r)
 		for offset := min(len(value), maxPrefetchBytes) - 1; offset >= 0; offset -= cacheLineBytes {

@@ -107,6 +107,10 @@ func (r *benchmarkRun) applyWorkload(
 		if *readPeriod > 0 {
 			readBundles <- bundle
 		}
+		// As the leader's credits do, the load slows from a pressure of 0.5 and stops at 1.
+		for s.GetPressure() > 0.5+rand.Float64()/2 {
+			time.Sleep(pressureInterval)
+		}
 		measureThreadTime(b, &r.applyTime, func() {
 			for _, group := range bundle {
 				startTime := time.Now()

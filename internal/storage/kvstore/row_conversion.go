@@ -2,6 +2,7 @@ package kvstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -115,6 +116,7 @@ func (c *rowConverter) convertSpan(ctx context.Context) (isComplete bool, err er
 		case isScarce && byteCount > 0:
 			return false, c.finishSpan(ctx, converted, false)
 		case isScarce || view[1] != nil || w.getPressure() >= maxConversionPressure:
+			sendRequest(w.fs.gauge.requests)
 			sleep.For(ctx, conversionPollInterval)
 			err = w.health.getFailure()
 			continue
@@ -126,7 +128,7 @@ func (c *rowConverter) convertSpan(ctx context.Context) (isComplete bool, err er
 		var isWritten bool
 		if isWritten, err = c.writeRows(view, page.rows); isWritten {
 			converted.upper, isComplete = page.end, bytes.Equal(page.end, rows.upper)
-			byteCount += len(page.rows)
+			byteCount += page.scannedBytes
 		}
 	}
 	if err == nil {
@@ -136,12 +138,17 @@ func (c *rowConverter) convertSpan(ctx context.Context) (isComplete bool, err er
 }
 
 // oldRowPage holds the rows below end that belong in the value log, as length-prefixed keys and values.
-type oldRowPage struct{ rows, end []byte }
+type oldRowPage struct {
+	rows, end []byte
+	// scannedBytes includes the other rows, so a span ends at about the same key after a restart.
+	scannedBytes int
+}
 
 func (p *oldRowPage) readRows(source pebbleReader, keys span) error {
 	p.rows, p.end = make([]byte, 0, scanPageBytes+scanPageBytes/16), keys.upper
 	keyCount := 0
 	return source.scan(keys, ascending, func(key, value []byte) error {
+		p.scannedBytes += len(key) + cmp.Or(decodePointer(key, value).size, len(value))
 		if isSeparable(key, value) {
 			p.rows = wire.AppendBytes(wire.AppendBytes(p.rows, key), value)
 		}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -179,21 +181,28 @@ func printValueLog(b *testing.B, s *Store, slowestApply time.Duration) {
 type smallDiskFS struct {
 	vfs.FS
 	totalBytes uint64
+	usedBytes  atomic.Uint64
+	listings   rate.Sometimes
 }
 
-func (f smallDiskFS) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
+func (f *smallDiskFS) Unwrap() vfs.FS { return f.FS }
+
+func (f *smallDiskFS) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
 	if f.totalBytes == 0 {
 		return f.FS.GetDiskUsage(directory)
 	}
-	names, err := f.List(directory)
-	usage := vfs.DiskUsage{TotalBytes: f.totalBytes}
-	for _, name := range names {
-		if info, err := f.Stat(f.PathJoin(directory, name)); err == nil {
-			usage.UsedBytes += uint64(info.Size())
+	f.listings.Do(func() {
+		names, _ := f.List(directory) // The store's own calls report an error.
+		var usedBytes uint64
+		for _, name := range names {
+			if info, err := f.Stat(f.PathJoin(directory, name)); err == nil {
+				usedBytes += uint64(info.Size())
+			}
 		}
-	}
-	usage.AvailBytes = f.totalBytes - min(usage.UsedBytes, f.totalBytes)
-	return usage, err
+		f.usedBytes.Store(min(usedBytes, f.totalBytes))
+	})
+	usedBytes := f.usedBytes.Load()
+	return vfs.DiskUsage{TotalBytes: f.totalBytes, UsedBytes: usedBytes, AvailBytes: f.totalBytes - usedBytes}, nil
 }
 
 // measureScans prints the time of a range of 100 rows, and the rate of a scan in key order as a backup makes it.
@@ -223,7 +232,7 @@ func measureScans(b *testing.B, s *Store) {
 func BenchmarkSteadyState(b *testing.B) {
 	*usesOldFormat = *usesOldFormat || *convertsRows
 	s, err := Open(b.TempDir(), Options{
-		FS:              smallDiskFS{vfs.Default, *diskMiB << 20},
+		FS:              &smallDiskFS{FS: vfs.Default, totalBytes: *diskMiB << 20, listings: rate.Sometimes{Interval: time.Second / 4}},
 		BlockCacheBytes: *cacheMiB << 20, RowCacheBytes: *cacheMiB << 20, WriteBufferBytes: *bufferMiB << 20,
 		Budget: startBudget(b), IndexBytes: *indexMiB << 20, RequiresOldFormat: isOldFormatTested,
 		// Request records take about a twentieth of the store.

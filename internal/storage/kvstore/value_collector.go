@@ -136,9 +136,10 @@ func (c *valueCollector) getChurnRatio() float64 {
 	return float64(c.buffer.separated.churnBytes.Load()) / float64(c.churnLimit.Load())
 }
 
-// getPressure rises while the next census becomes due before this collection has ended, or before writes slow down.
+// getPressure rises as the next census approaches. So a collection is spread over most of the time until then, whatever the
+// rate of writes, and is not paced once it is late or before writes slow down.
 func (c *valueCollector) getPressure() float64 {
-	return max(scaleBetween(c.getChurnRatio(), 0.5, 1.5), c.buffer.fs.gauge.getPressures().collection)
+	return max(c.getChurnRatio(), c.buffer.fs.gauge.getPressures().collection)
 }
 
 // collectPeriodically returns once ctx ends or the store has failed.
@@ -267,6 +268,8 @@ type recordMarks struct {
 	// mayRepeat says that a record may be marked already.
 	mayRepeat   bool
 	markedBytes int64
+	// hashes is the memory of markPage.
+	hashes []uint64
 }
 
 func (m *recordMarks) mayBeLive(id uint64) bool {
@@ -274,7 +277,7 @@ func (m *recordMarks) mayBeLive(id uint64) bool {
 }
 
 func (m *recordMarks) markPage(source pebbleReader, keys span) (next []byte, err error) {
-	var hashes []uint64
+	hashes := m.hashes[:0]
 	next, err = source.scanRowPage(keys, func(key []byte, pointer rowPointer) {
 		if pointer.id == 0 {
 			return
@@ -290,5 +293,6 @@ func (m *recordMarks) markPage(source pebbleReader, keys span) (next []byte, err
 	for part := range slices.Chunk(hashes, prefetchCount) {
 		m.filter.addKeys(part)
 	}
+	m.hashes = hashes
 	return next, err
 }

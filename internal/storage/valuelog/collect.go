@@ -16,6 +16,8 @@ const minMergeCount = 8
 type Census struct {
 	files  []*file
 	usages []fileUsage
+	// ends holds those of files, in few cache lines.
+	ends []uint64
 }
 
 type fileUsage struct {
@@ -27,13 +29,17 @@ type fileUsage struct {
 func (l *Log) NewCensus(end uint64) *Census {
 	files := *l.files.Load()
 	files = files[:findFile(files, end)]
-	return &Census{files, make([]fileUsage, len(files))}
+	created := &Census{files: files, usages: make([]fileUsage, len(files))}
+	for _, current := range files {
+		created.ends = append(created.ends, current.end)
+	}
+	return created
 }
 
 // AddReference must be called for every record that may still be read. size only guides the choice of files: it is that
 // of the record's key and value, or 0 if the record has probably been counted.
 func (c *Census) AddReference(id uint64, size int) {
-	if offset := findFile(c.files, id); offset < len(c.files) {
+	if offset, _ := slices.BinarySearch(c.ends, id+1); offset < len(c.files) {
 		c.usages[offset].isReferenced = true
 		c.usages[offset].liveBytes += int64(size)
 	}
