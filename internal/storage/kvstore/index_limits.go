@@ -12,6 +12,8 @@ type indexLimits struct {
 	blockIndexBytes int64
 	// Beyond censusBytes, a collection keeps more garbage until the next one.
 	censusBytes int64
+	// Beyond scanCacheBytes, a scan in key order reads a block for each row.
+	scanCacheBytes int64
 }
 
 // indexBytesPerRow is the sum of the shares below, for rows that take about 400 bytes and a third of that in garbage.
@@ -20,6 +22,7 @@ const indexBytesPerRow = 18
 func divideIndexBytes(indexBytes int64) indexLimits {
 	rowCount := indexBytes / indexBytesPerRow
 	return indexLimits{
-		tableBytes: 10 * rowCount, filterBytes: 2 * rowCount, blockIndexBytes: 5 * rowCount / 2, censusBytes: 3 * rowCount / 2,
+		tableBytes: 10 * rowCount, filterBytes: 2 * rowCount, blockIndexBytes: 5 * rowCount / 2,
+		censusBytes: 5 * rowCount / 4, scanCacheBytes: rowCount / 4,
 	}
 }

@@ -48,9 +48,6 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// getScanCacheBytes returns the memory for the value log's blocks that scans are reading.
-func (o *Options) getScanCacheBytes() int { return max(int(o.RowCacheBytes/4), pageBytes) }
-
 func (o *Options) allowsPointers() bool { return o.RequiresOldFormat == nil || !o.RequiresOldFormat() }
 
 func (o *Options) setDefaults() {

@@ -97,7 +97,7 @@ func openSeparatedRows(p *pebbleDatabase, mode openMode, maxOpenFiles int, optio
 		return nil, err
 	}
 	if mode == modePrimary {
-		opened.scanMemory = mapMemory(options.getScanCacheBytes())
+		opened.scanMemory = mapMemory(max(int(limits.scanCacheBytes), pageBytes))
 	}
 	opened.log, err = valuelog.Open(valuelog.Options{
 		FS: p.fs, Directory: p.directory, MinEnd: end, MaxOpenFiles: maxOpenFiles, IsReadOnly: mode == modeReadOnly,

@@ -15,7 +15,7 @@ import (
 
 const (
 	// windowBytes is also the distance of the readahead. A scan needs about twice that in the page cache for each run.
-	windowBytes = 64 << 10
+	windowBytes = 32 << 10
 	slotsPerSet = 4
 )
 
