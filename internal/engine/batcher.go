@@ -55,6 +55,7 @@ type batcher struct {
 	sampledAt    host.Time
 	// encoding holds, in index order, the frames that are not yet appended. Data is nil until encoded.
 	encoding deque.Deque[*logentry.Frame]
+	window   frameWindow
 	// unreplicated sums the entries above the safe index.
 	unreplicated replication.ByteWindow
 	// No frame is cut before isStarted, or appended after isClosed.
@@ -189,6 +190,7 @@ func (b *batcher) cutFrame(now host.Time) {
 		b.sampledIndex = b.lastIndex
 		b.sampledAt = now
 	}
+	b.window.frames.PushBack(sentFrame{b.lastIndex, now})
 	b.unreplicated.Add(b.lastIndex, size)
 	b.states.ObserveAppend(now, b.lastIndex, size)
 

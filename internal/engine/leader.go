@@ -131,6 +131,7 @@ func (l *leader) setState(now host.Time, state *metadata.State) {
 	l.tracker.Nodes = state.GetVotingReplicas()
 	l.tracker.Leader = state.Leader
 	l.batcher.replicas = l.tracker.Nodes.Without(state.Leader)
+	l.batcher.window.members = metadata.SelectMembers(state.Members, func(m *metadata.Member) bool { return !m.Joining })
 	l.batcher.catalogSequence = state.GetCatalogSequence()
 	l.progress.SetState(now, state)
 	l.engine.config.Telemetry.SetState(state)
@@ -307,6 +308,7 @@ func (l *leader) observeProgress(now host.Time) {
 	}
 	l.reviewGrants(now)
 	l.batcher.unreplicated.Release(l.grants.SafeIndex)
+	l.batcher.window.releaseSafe(l.grants.SafeIndex, l.tracker.ListHolders)
 	for _, event := range l.monitor.Update(now) {
 		l.recordEvent(&event)
 	}
