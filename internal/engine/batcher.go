@@ -16,8 +16,8 @@ import (
 const (
 	// probeInterval is how often an idle leader appends an entry, which keeps the monitor's figures current.
 	probeInterval = 100 * time.Millisecond
-	// maxInlineEncodeBytes is the size below which compression costs less than handing it to a worker.
-	maxInlineEncodeBytes = 4 << 10
+	// Up to these sizes, encoding or compressing a frame costs less than handing it to a worker.
+	maxInlineEncodeBytes, maxInlineCompressBytes = 96 << 10, 4 << 10
 	// A frame costs every node a sync and two packets. So each waiting write adds frameIntervalPerWrite to the time
 	// between frames. See journal/cpu-per-write.md.
 	frameIntervalPerWrite = 6 * time.Microsecond
@@ -204,8 +204,8 @@ func (b *batcher) cutFrame(now host.Time) {
 			b.log.Append(*b.encoding.PopFront())
 		}
 	}
-	if size > maxInlineEncodeBytes && compression != logentry.CompressionNone {
-		b.host.Run(host.QueueRead, encode, appendEncoded)
+	if size > maxInlineEncodeBytes || (size > maxInlineCompressBytes && compression != logentry.CompressionNone) {
+		b.host.Run(host.QueueFrame, encode, appendEncoded)
 		return
 	}
 	encode()

@@ -74,8 +74,9 @@ const (
 	QueueControl Queue = iota // Serial: Raft log and disk stamps.
 	QueueLog                  // Serial: every change to the data log and the orphan logs.
 	QueueApply                // Serial: every change to the store.
-	QueueRead                 // Parallel: short reads and encoding on the commit path.
+	QueueRead                 // Parallel: short reads on the commit path.
 	QueueBulk                 // Parallel: catch-up reads, checkpoints and scans.
+	QueueFrame                // Serial: the encoding of large frames, which no read may delay.
 	QueueCount
 )
 

@@ -47,7 +47,7 @@ func (q *workQueues) retryStalledJobs() {
 func (j *job) scheduleStep(step func()) {
 	s := j.host.simulation
 	limit := s.config.diskDelay + j.host.node.extraDiskDelay
-	if j.queue == host.QueueRead {
+	if j.queue == host.QueueRead || j.queue == host.QueueFrame {
 		limit /= 4
 	}
 	s.schedule(s.drawDelay(limit), step)
