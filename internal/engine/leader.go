@@ -95,6 +95,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	l.droppedWrites = dropped
 	l.diskSpaceAt = now
 	l.replicas = replicastate.NewTracker(now, state.GetVotingReplicas())
+	l.streams.recycler = e.recycler
 	l.replicas.SetSuspects(e.listSuspects())
 	l.monitor = monitor.New(config.Options.Monitor, now, l.replicas)
 	l.monitor.Inherited = e.view.Hold

@@ -21,11 +21,39 @@ func (e *Engine) Prepare(from api.NodeID, channel host.Channel, payload []byte) 
 
 // PrepareDecoded is Prepare for a valid batch whose encoding has byteCount bytes. The engine then owns its requests.
 func (e *Engine) PrepareDecoded(from api.NodeID, decoded *forward.RequestBatch, byteCount int) (receive func()) {
+	e.recycler.recycleAll()
 	batch := newQueuedBatch(decoded, byteCount)
 	batch.prepared = e.preparer.Load().Prepare(batch.Requests)
 	return func() {
 		if e.view.State != nil {
 			e.acceptBatch(from, batch)
+		}
+	}
+}
+
+// batchRecycler passes sequenced batches back to the goroutines that prepare new ones. Zeroing a batch's arrays would cost
+// the loop a fifteenth of its time, and move them to its cache just before another core fills them. Idle gateways send
+// probes, so no batch stays here for long.
+type batchRecycler chan *queuedBatch
+
+const maxRecycledBatchCount = 64
+
+// addBatch leaves batch to the garbage collector if r is full or nil.
+func (r batchRecycler) addBatch(batch *queuedBatch) {
+	select {
+	case r <- batch:
+	default:
+	}
+}
+
+func (r batchRecycler) recycleAll() {
+	for {
+		select {
+		case batch := <-r:
+			batch.opened.Recycle()
+			batch.Recycle()
+		default:
+			return
 		}
 	}
 }

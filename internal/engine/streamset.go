@@ -41,6 +41,7 @@ type streamSet struct {
 	ended []*stream
 	// deferralBytes counts the deferrals that routers have not acknowledged.
 	deferralBytes fairshare.Accounts
+	recycler      batchRecycler
 }
 
 // streamProgress is everything that a parked stream waits for.

@@ -43,8 +43,7 @@ func (s *stream) removeBatch(offset int) {
 	case !batch.opened.IsReleased(): // Workers and the queue may still refer to its requests.
 		batch.opened.Abandon()
 	case batch.opened.CanRecycle():
-		batch.opened.Recycle()
-		batch.Recycle()
+		s.set.recycler.addBatch(batch)
 	}
 	for _, count := range [...]*int{&s.openCount, &s.prefetchedCount, &s.admittedCount, &s.waiting.reportedCount} {
 		if offset < *count {

@@ -62,6 +62,8 @@ type Timeline struct {
 	lateTurns map[uint64]uint64
 	// hasLateRequest says that lateTurns names the next turn.
 	hasLateRequest bool
+	// unansweredCount requests have been added and have had no run.
+	unansweredCount int
 }
 
 // AddBatch records a batch that reached this process at arrivedAt. Its tags exceed all earlier ones.
@@ -69,6 +71,13 @@ func (t *Timeline) AddBatch(sequence uint64, requests []api.Request, arrivedAt, 
 	if len(requests) == 0 {
 		return
 	}
+	if t.unansweredCount == 0 {
+		// A quiet stream then reuses a few cache lines, where it would otherwise cycle through 700 kB.
+		t.batches.Clear()
+		t.turns.Clear()
+		t.unsequencedCount, t.unframedCount, t.unsafeCount = 0, 0, 0
+	}
+	t.unansweredCount += len(requests)
 	if t.batches.Len() == maxTimelineLength {
 		t.batches.PopFront()
 	}
@@ -185,6 +194,7 @@ func (t *Timeline) computeMicros(batch *batchRecord, turn uint64, now host.Time)
 func (t *Timeline) AppendRuns(runs []Run, responses []api.Response, now host.Time) []Run {
 	var batch batchRecord
 	var previousTurn uint64
+	t.unansweredCount -= len(responses)
 	for i := range responses {
 		tag := responses[i].Tag
 		isSameBatch := i > 0 && batch.firstTag <= tag && tag <= batch.lastTag
