@@ -96,15 +96,19 @@ func TestDeposedLeaderWithStoppedClocksRepeatsNoUnsafeReceipt(t *testing.T) {
 func TestOnlyTheSessionOfAWriteUnderATableGrantWaitsForItsRound(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.openTableGrant("async")
-	heal := s.blockChannel("a1", host.ChannelControl)
+	s.blockChannel("a1", host.ChannelControl)
 	held := s.startPipeline("a1",
 		newWrite("async", newPut("events", "k", "5")), newWrite("majority", newIncrement("events", "k")))
+	s.runFor(10 * time.Millisecond)
+	require.False(t, held[0].isCompleted() || held[1].isCompleted())
 	strong := s.startCall("a1", newWrite("majority", newPut("events", "other", "1")))
 	withoutGrant := s.startCall("a1", newWrite("async", newPut("bookings", "k", "1")))
 	s.runFor(10 * time.Millisecond)
 	require.True(t, strong.hasSucceeded() && withoutGrant.hasSucceeded())
-	require.False(t, held[0].isCompleted() || held[1].isCompleted())
-	heal()
+	// Their frame is the first confirmation of the epoch, so they have not waited for one.
+	heldIndex := s.requireSuccess(held[0]).Receipt.Position.Index
+	require.Less(t, s.requireSuccess(strong).Receipt.Position.Index, heldIndex)
+	require.Less(t, s.requireSuccess(withoutGrant).Receipt.Position.Index, heldIndex)
 	require.Equal(t, []int64{6}, s.requireSuccess(held[1]).Receipt.Results)
 	require.EqualValues(t, 1, s.state.Epoch)
 }
