@@ -83,13 +83,21 @@ func TestLeaderWithoutALeaseLogsNothingAndResigns(t *testing.T) {
 }
 
 func TestReadWaitsForAConfirmationOfTheEpoch(t *testing.T) {
-	s := startScriptedCluster(t)
-	s.withholdsConfirmation = true
-	s.requireReceipt(s.submitPut(majorityRule, "k", "1"), majorityRule)
-	read := s.submitRequest(newScriptedGet("k"))
-	s.requirePending(read, 100*time.Millisecond)
-	s.withholdsConfirmation = false
-	require.Equal(t, "1", string(s.requireSuccess(read).Value))
+	for name, confirm := range map[string]func(s *scriptedCluster){
+		"by a query": func(s *scriptedCluster) { s.withholdsConfirmation = false },
+		"by a frame": func(s *scriptedCluster) { s.b.isDiskStalled = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScriptedCluster(t)
+			s.withholdsConfirmation = true
+			s.requireReceipt(s.submitPut(majorityRule, "k", "1"), majorityRule)
+			s.b.isDiskStalled, s.c.isDiskStalled = true, true
+			read := s.submitRequest(newScriptedGet("k"))
+			s.requirePending(read, 100*time.Millisecond)
+			confirm(s)
+			require.Equal(t, "1", string(s.requireSuccess(read).Value))
+		})
+	}
 }
 
 func TestWeakReceiptWaitsForItsGrant(t *testing.T) {
