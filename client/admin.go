@@ -45,7 +45,7 @@ type (
 	LossDeclaration = api.LossDeclaration
 	// Leadership names an epoch's write leader.
 	Leadership = api.Leadership
-	// Verification compares the replicas. Its Result is identical, different or incomplete.
+	// Verification compares the replicas. Its Result is identical, different, index_mismatch or incomplete.
 	Verification = api.Verification
 	// SlowWrites lists the slowest recent writes of one node's clients.
 	SlowWrites = api.SlowWrites

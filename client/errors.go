@@ -47,8 +47,8 @@ type Error struct {
 	RequestID string   `json:"id,omitempty"`
 	Since     Position `json:"since,omitzero"`
 	// Operation, which counts from 1, and Reason describe an ErrConflict. Reason is exists, absent, version,
-	// below_min, above_max, not_integer, overflow, field, path, not_json or invalid_result. With another Code, Reason is
-	// empty or a reason code of docs/reference/commands.md, such as overload. Unlike Message, it is the same in every release.
+	// below_min, above_max, not_integer, overflow, field, path, not_json, invalid_result or duplicate. With another Code,
+	// Reason is empty or a reason code of docs/reference/commands.md, such as overload. Unlike Message, it is the same in every release.
 	Operation int    `json:"operation,omitempty"`
 	Reason    string `json:"reason,omitempty"`
 

@@ -49,7 +49,8 @@ type RangeQuery struct {
 // Page holds consecutive rows of one state of a table.
 type Page struct {
 	Rows []Row
-	// Next is the Start of the next page or, with Reverse, its End. It is empty after the last page.
+	// Next is the Start of the next page or, with Reverse, its End. For an IndexQuery, it is the Cursor. It is empty
+	// after the last page.
 	Next string
 	// InDoubt says that the table is fenced: an unreachable node may hold newer writes.
 	InDoubt bool
@@ -98,14 +99,16 @@ func (c *Client) GetRange(ctx context.Context, query RangeQuery) (Page, error) {
 	if query.Reverse {
 		command.appendText("REVERSE")
 	}
-	return runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) Page {
-		return Page{
-			Rows:    decodeList(d.getField(reply, "rows"), d.decodeRow),
-			Next:    reply.GetField("next").GetText(),
-			InDoubt: d.getField(reply, "in_doubt").Integer != 0,
-			Time:    time.UnixMilli(d.getField(reply, "time").Integer),
-		}
-	})
+	return runAndDecode(ctx, c, command, (*decoder).decodePage)
+}
+
+func (d *decoder) decodePage(reply resp.Value) Page {
+	return Page{
+		Rows:    decodeList(d.getField(reply, "rows"), d.decodeRow),
+		Next:    reply.GetField("next").GetText(),
+		InDoubt: d.getField(reply, "in_doubt").Integer != 0,
+		Time:    time.UnixMilli(d.getField(reply, "time").Integer),
+	}
 }
 
 // ScanPages yields every page of query, and ends after an error. The pages show one state only if query.At is set.

@@ -225,5 +225,6 @@ type ReplicaDigest struct {
 	Hash     string `json:"hash"`
 	Error    string `json:"error,omitempty"`
 	// ProgressPercent estimates the part of the rows that the RowCount of a pending digest covers.
-	ProgressPercent int `json:"progress_percent,omitempty"`
+	ProgressPercent int          `json:"progress_percent,omitempty"`
+	Indexes         []IndexCheck `json:"indexes,omitempty"`
 }

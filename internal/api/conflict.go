@@ -19,6 +19,7 @@ const (
 	ConflictPath
 	ConflictNotJSON
 	ConflictInvalidResult
+	ConflictDuplicate
 	// ConflictReasonCount is the number of reasons.
 	ConflictReasonCount
 )
@@ -26,7 +27,7 @@ const (
 func (r ConflictReason) String() string {
 	return [...]string{
 		"exists", "absent", "version", "below_min", "above_max", "not_integer", "overflow",
-		"field", "path", "not_json", "invalid_result",
+		"field", "path", "not_json", "invalid_result", "duplicate",
 	}[r]
 }
 

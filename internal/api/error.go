@@ -45,6 +45,8 @@ const (
 	// ErrorCancelled answers a write whose ID was cancelled before, by CANCEL or by a final error.
 	ErrorCancelled ErrorReason = "cancelled"
 	ErrorReusedID  ErrorReason = "reused_id"
+	// ErrorIndexNotReady refuses a QUERY of an index whose build has not ended.
+	ErrorIndexNotReady ErrorReason = "index_not_ready"
 	// ErrorProvisionalAbort belongs to NewProvisionalAbortError. Gateways pass it to no client.
 	ErrorProvisionalAbort ErrorReason = "provisional_abort"
 	// The answering node has not applied a cursor of the change feed, has trimmed it, or has trimmed it and cannot

@@ -37,12 +37,13 @@ type FieldCondition struct {
 	IsNow bool
 }
 
-// CheckClusterVersion returns an error if r has a PATCH or an IF, which a node of clusterVersion may be unable to decode.
+// CheckClusterVersion returns an error if r is a QUERY or has a PATCH or an IF, which a node of clusterVersion may be unable to decode.
 func (r *Request) CheckClusterVersion(clusterVersion int) *Error {
-	if clusterVersion >= ClusterVersion5 || !slices.ContainsFunc(r.Operations, func(o Operation) bool { return o.ReadsDocument() }) {
+	if clusterVersion >= ClusterVersion5 ||
+		(r.Kind != KindQuery && !slices.ContainsFunc(r.Operations, func(o Operation) bool { return o.ReadsDocument() })) {
 		return nil
 	}
-	return Errorf(CodeErr, "PATCH and IF need cluster version %d, but the cluster has version %d: "+
+	return Errorf(CodeErr, "QUERY, PATCH and IF need cluster version %d, but the cluster has version %d: "+
 		"upgrade every node, and run 'quorate upgrade finalize'", ClusterVersion5, clusterVersion)
 }
 

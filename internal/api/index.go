@@ -26,9 +26,14 @@ type Query struct {
 	Index string
 	// FieldCount is the number of leading fields that the bounds use.
 	FieldCount uint8
-	// IsCount asks for one empty Row for each entry, so that the table's rows are not read.
-	IsCount bool
+	// IsCount makes the front end count the rows, and add up their fields at SumPointer unless that is nil. A gateway forwards
+	// only OmitsRows.
+	IsCount    bool
+	SumPointer []byte
 }
+
+// OmitsRows reports whether the response has an empty Row for each entry, so that the table is not read.
+func (q *Query) OmitsRows() bool { return q.IsCount && q.SumPointer == nil }
 
 func (r *Request) validateQuery() *Error {
 	switch {
@@ -82,12 +87,24 @@ type IndexStatus struct {
 	Error string `json:"error,omitempty"`
 }
 
-// IndexCheck compares a ready index with the rows of its table, on one replica.
+// IndexCheck compares an index with the rows of its table, on one replica.
 type IndexCheck struct {
 	IndexName
 	// EntryCount counts the stored entries, and ExpectedCount those that follow from the rows.
 	EntryCount    uint64 `json:"entry_count"`
 	ExpectedCount uint64 `json:"expected_count"`
-	// Error is empty if the two sets of entries are equal.
+	// Result is IndexEqual, IndexDifferent, IndexBuilding or IndexUnchecked.
+	Result string `json:"result"`
+	// Error names a row that the index rejects, or that the replica cannot decompress.
 	Error string `json:"error,omitempty"`
 }
+
+// Values of IndexCheck.Result.
+const (
+	IndexEqual     = "equal"
+	IndexDifferent = "different"
+	IndexUnchecked = "unchecked"
+)
+
+// VerifyIndexMismatch is the Verification.Result if an index differs from its table on some replica.
+const VerifyIndexMismatch = "index_mismatch"

@@ -21,6 +21,7 @@ type ClientCommands struct {
 	Delete   DeleteCommand   `cmd:"" group:"Data" help:"Remove a key."`
 	Add      AddCommand      `cmd:"" group:"Data" help:"Add to a counter."`
 	Range    RangeCommand    `cmd:"" group:"Data" help:"Print the keys in [start, end)."`
+	Query    QueryCommand    `cmd:"" group:"Data" help:"Print, count or sum the rows that an index selects."`
 	Snapshot SnapshotCommand `cmd:"" group:"Data" help:"Take a snapshot of all tables, for --at."`
 	Await    AwaitCommand    `cmd:"" group:"Data" help:"Wait until an earlier write meets a scope."`
 	Outcome  OutcomeCommand  `cmd:"" group:"Data" help:"Look up a request ID."`
@@ -34,6 +35,7 @@ type ClientCommands struct {
 	Status     StatusCommand     `cmd:"" group:"Administration" help:"Show the leader, replicas, scopes, grants and fences."`
 	Plan       PlanCommand       `cmd:"" group:"Administration" help:"Say what would happen if some nodes went down."`
 	Table      TableCommand      `cmd:"" group:"Administration" help:"Create, alter, drop or list tables."`
+	Index      IndexCommand      `cmd:"" group:"Administration" help:"Create, drop or list the indexes of JSON rows."`
 	Scope      ScopeCommand      `cmd:"" group:"Administration" help:"Define, explain, tune, degrade or restore commit scopes."`
 	User       UserCommand       `cmd:"" group:"Administration" help:"Create, alter, drop or list users."`
 	Consumer   ConsumerCommand   `cmd:"" group:"Administration" help:"List or drop the change feed's named consumers."`

@@ -38,6 +38,7 @@ type leader struct {
 	streams    streamSet
 	sequencer  *txn.Sequencer
 	expirer    *txn.Expirer
+	builder    *txn.IndexBuilder
 	batcher    *batcher
 	progress   *replication.Progress
 	replicas   *replicastate.Tracker
@@ -119,6 +120,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	l.issuer.SpareRate = config.Options.SpareRate
 	l.sequencer.Administer = l.administer
 	l.expirer = txn.NewExpirer(l.sequencer)
+	l.builder = l.newIndexBuilder()
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
 	l.merger.GetRedundantIndex = l.grants.GetRedundantIndex
 	l.recipients = newRecipientSet(config.Link, state.Epoch)
@@ -257,9 +259,13 @@ func (l *leader) advanceTransactions(now host.Time, visibleIndex uint64, isSeque
 		deadline = min(deadline, l.expirer.Advance(now, e.view.Time.PassedMicros/1000))
 		l.merger.Advance(now, visibleIndex)
 	}
+	hasBacklog := deadline <= now
 	deadline = min(deadline, l.tracker.Advance(now))
 	if l.sequencer.AdvanceSuspension() {
 		return now
+	}
+	if l.isServing && isSequencing && !hasBacklog {
+		deadline = min(deadline, l.builder.Advance(now)) // It follows the tracker, which has just committed its last batch.
 	}
 	return deadline
 }

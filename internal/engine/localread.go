@@ -63,10 +63,15 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		read.done(response, false)
 		return true
 	}
-	table := state.FindTable(string(request.Table)).ID
-	if request.Consistency == api.AtSnapshot {
-		return e.startSnapshotRead(now, table, read)
+	tables, unresolved := storeread.ResolveTables(state, state.FindTable(string(request.Table)), request)
+	if unresolved != nil {
+		read.done(api.Response{}, false) // The leader may know a later index.
+		return true
 	}
+	if request.Consistency == api.AtSnapshot {
+		return e.startSnapshotRead(now, tables, read)
+	}
+	table := tables.Rows
 	isFenced := state.IsFenced(table) || e.config.Store.IsFenced(table)
 	var isRecent bool
 	if request.Consistency == api.Stale {
@@ -90,9 +95,10 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 			return err
 		}
 		hasIntent, addedBefore := findIntent(store, table, request)
-		response, err = storeread.ReadRows(store, table, request)
+		applied := store.GetApplied()
+		response, err = storeread.ReadRows(store, tables, request, store.IsFenced(table))
 		_, addedAfter := findIntent(store, table, request)
-		isUndecided = hasIntent || addedAfter != addedBefore
+		isUndecided = hasIntent || addedAfter != addedBefore || (request.Kind == api.KindQuery && !isUnchanged(&response, applied))
 		if response.RequiredByteLimit == 0 {
 			response.InDoubt = isFenced || store.IsFenced(table)
 			response.UnixMillis = unixMillis
@@ -100,9 +106,20 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		return err
 	}, func() {
 		// The log can drop a table, and even fill another of the same name, before the control state shows it.
-		read.done(response, !isUndecided && !store.IsDropped(table))
+		read.done(response, !isUndecided && !isDropped(store, tables))
 	})
 	return true
+}
+
+// isUnchanged reports whether the rows of a QUERY are those of the state in which it has read the index, which followed
+// applied. A resumed write has an earlier version, but was an intent. An index that is not ready may be on the leader.
+func isUnchanged(response *api.Response, applied api.Position) bool {
+	isNewer := func(row api.Row) bool { return applied.Less(row.Version) }
+	return response.Error == nil && !slices.ContainsFunc(response.Rows, isNewer)
+}
+
+func isDropped(store storage.Store, tables storeread.Tables) bool {
+	return store.IsDropped(tables.Rows) || (tables.Index != 0 && store.IsDropped(tables.Index))
 }
 
 // isAfterSkipped reports whether request is an AFTER read of an applied entry that was aborted, or is suspended.
@@ -130,10 +147,14 @@ func (e *Engine) isCaughtUp() bool {
 }
 
 func findIntent(store storage.Store, table api.TableID, request *api.Request) (isFound bool, addedCount uint64) {
-	if request.Kind == api.KindRange {
+	switch request.Kind {
+	case api.KindQuery:
+		return store.FindIntent(table, nil, nil) // A write of any key may change the result.
+	case api.KindRange:
 		return store.FindIntent(table, request.Key, request.End)
+	default:
+		return store.FindIntent(table, request.Key, append(slices.Clip(request.Key), 0))
 	}
-	return store.FindIntent(table, request.Key, append(slices.Clip(request.Key), 0))
 }
 
 // isSnapshotUnapplied reports whether request reads a snapshot whose entry this node may still apply. The node may have
@@ -149,7 +170,7 @@ func (e *Engine) isSnapshotUnapplied(request *api.Request) bool {
 
 // startSnapshotRead is startLocalRead for a read with api.AtSnapshot. The leader may still hold a snapshot that this
 // node has lost, and knows the outcome of a waiting write. Any other error is final, and the leader may lack the snapshot.
-func (e *Engine) startSnapshotRead(now host.Time, table api.TableID, read localRead) bool {
+func (e *Engine) startSnapshotRead(now host.Time, tables storeread.Tables, read localRead) bool {
 	isUnapplied := e.isSnapshotUnapplied(read.request)
 	if isUnapplied && now < read.deadline {
 		return false
@@ -157,10 +178,10 @@ func (e *Engine) startSnapshotRead(now host.Time, table api.TableID, read localR
 	store, unixMillis := e.config.Store, e.readClusterTime(now)
 	var result storeread.SnapshotResult
 	host.RunChecked(e.host, host.QueueRead, "read a snapshot", func() (err error) {
-		result, err = storeread.ReadSnapshot(store, table, read.request, unixMillis)
+		result, err = storeread.ReadSnapshot(store, tables, read.request, unixMillis)
 		return err
 	}, func() {
-		isServed := result.Response.Error != storeread.ErrSnapshotLost && result.UndecidedIndex == 0 && !store.IsDropped(table)
+		isServed := result.Response.Error != storeread.ErrSnapshotLost && result.UndecidedIndex == 0 && !isDropped(store, tables)
 		if !isServed {
 			e.host.CountEvent("snapshot_read_forwarded")
 		}

@@ -30,6 +30,8 @@ type Options struct {
 	MaxUnreplicatedBytes int
 	// SpareRate, in cost per second, is divided between the active users.
 	SpareRate uint64
+	// IndexBuildRows is the most rows that the build of an index logs at once. The default takes the sequencer half a millisecond.
+	IndexBuildRows int
 	// StalledDiskTimeout is how long one log write may take before the leader resigns.
 	StalledDiskTimeout time.Duration
 	// TrustClocks answers default reads and accepts writes under a table grant on the lease alone, and STALE reads by
@@ -56,6 +58,7 @@ func DefaultOptions() Options {
 		SpillBytes:           64 << 20,
 		MaxUnreplicatedBytes: 8 << 30,
 		SpareRate:            overload.DefaultSpareRate,
+		IndexBuildRows:       2048,
 		StalledDiskTimeout:   2 * time.Second,
 	}
 }

@@ -113,7 +113,7 @@ func (n *node) answerDigestCall(request *callRequest) api.ReplicaDigest {
 	case err != nil:
 		return api.ReplicaDigest{State: api.DigestMissing, Error: err.Error()}
 	case digest.Ready:
-		return api.ReplicaDigest{State: api.DigestReady, RowCount: digest.RowCount, Hash: digest.Hash}
+		return api.ReplicaDigest{State: api.DigestReady, RowCount: digest.RowCount, Hash: digest.Hash, Indexes: digest.Indexes}
 	}
 	return api.ReplicaDigest{
 		State: api.DigestPending, RowCount: digest.RowCount, ProgressPercent: int(100 * digest.Progress),

@@ -80,6 +80,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	if d.store, err = n.openStore(logState.Base.Index, allowsValueLog); err != nil {
 		return nil, err
 	}
+	d.store.SetStateSource(func() *metadata.State { return cmp.Or(d.instance.view.Load(), new(metadata.View)).LatestState })
 	close(storeOpened)
 	i.closers = append(i.closers, d.store.Close)
 	if d.engineLoop, err = i.createLoop("engine"); err != nil {

@@ -11,6 +11,10 @@ import (
 // RowReader reads the rows of a Store or a Snapshot. Calls may run concurrently.
 type RowReader interface {
 	Get(table api.TableID, key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error)
+	// GetRows sets the Value of each of reads as Get would at some time during the call, in any order. So the values
+	// need not belong to one state. Reads from the disk overlap, which makes each cheaper. After an error, every Value
+	// is undefined.
+	GetRows(reads []RowRead) error
 	// ReadRange reads one state until query.Limit rows or api.MaxRangeBytes. next bounds the next page, and is empty after
 	// the last.
 	ReadRange(query RangeQuery) (rows []api.Row, next []byte, err error)

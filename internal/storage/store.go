@@ -67,10 +67,8 @@ type Store interface {
 	Checkpointer
 	RowReader
 
-	// GetRows sets the Value of each of reads as Get would at some time during the call, in any order. So the values
-	// need not belong to one state. Reads from the disk overlap, which makes each cheaper. After an error, every Value
-	// is undefined.
-	GetRows(reads []RowRead) error
+	// EstimateFraction returns the part of table's stored bytes that precedes key, from 0 to 1.
+	EstimateFraction(table api.TableID, key []byte) (float64, error)
 	// GetApplied returns the end of the last applied frame. It does not block.
 	GetApplied() api.Position
 	// GetAppliedMillis returns the UnixMillis of the last applied frame. It does not block.

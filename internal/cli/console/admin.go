@@ -158,12 +158,15 @@ func (c *Console) PrintVerification(verification client.Verification) error {
 				r.addRow(node.Name, "-", strings.TrimSuffix(node.State+": "+node.Error, ": "))
 			}
 		}
+		addIndexChecks(r, verification.Nodes)
 	})
 	switch {
 	case err != nil || verification.Result == api.VerifyIdentical:
 		return err
 	case verification.Result == api.VerifyDifferent:
 		return errors.New("the replicas differ")
+	case verification.Result == api.VerifyIndexMismatch:
+		return errors.New("an index differs from its table: drop it, and create it again")
 	case verification.Result == api.VerifyCancelled:
 		return errors.New("the comparison was cancelled")
 	default:

@@ -83,6 +83,11 @@ func (c *Console) PrintItem(item client.Item) error {
 
 // PrintPage prints the rows of a range.
 func (c *Console) PrintPage(page client.Page) error {
+	return c.printPage(page, "More rows may follow: pass %s as the start, or with --reverse as the end.")
+}
+
+// printPage takes the format of the note about page.Next.
+func (c *Console) printPage(page client.Page, nextFormat string) error {
 	result := struct {
 		Rows    []storedRowJSON   `json:"rows"`
 		Next    *strictjson.Bytes `json:"next"`
@@ -100,13 +105,17 @@ func (c *Console) PrintPage(page client.Page) error {
 			r.addRow(row.Key, row.Version, string(row.Value))
 		}
 	})
-	if !c.JSON && page.InDoubt {
+	c.printPageNotes(page.InDoubt, page.Next, nextFormat)
+	return err
+}
+
+func (c *Console) printPageNotes(isInDoubt bool, next, nextFormat string) {
+	if !c.JSON && isInDoubt {
 		c.printNote(inDoubtWarning)
 	}
-	if !c.JSON && page.Next != "" {
-		c.printNote("More rows may follow: pass %s as the start, or with --reverse as the end.", quoteUnprintable(page.Next))
+	if !c.JSON && next != "" {
+		c.printNote(nextFormat, quoteUnprintable(next))
 	}
-	return err
 }
 
 // PrintOutcome prints the state of a request ID.

@@ -13,7 +13,7 @@ func appendQuery(buffer []byte, request *api.Request) []byte {
 		return buffer
 	}
 	query := request.Query
-	return wire.AppendBool(append(wire.AppendBytes(buffer, query.Index), query.FieldCount), query.IsCount)
+	return wire.AppendBool(append(wire.AppendBytes(buffer, query.Index), query.FieldCount), query.OmitsRows())
 }
 
 func readQuery(reader *wire.Reader, request *api.Request) {

@@ -1,4 +1,4 @@
-// Package storeread answers a GET or a RANGE from a store or one of its snapshots, without the leader's overlay.
+// Package storeread answers a GET, a RANGE or a QUERY from a store or one of its snapshots, without the leader's overlay.
 // Its functions block, and return an error only if the store has failed.
 package storeread
 
@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -14,21 +15,34 @@ import (
 var ErrSnapshotLost = api.Errorf(api.CodeLost,
 	"the snapshot has expired, was lost in a restart, or belongs to another cluster: take a new SNAPSHOT")
 
-// ReadRows returns the rows that request selects from table, or only a RequiredByteLimit.
-func ReadRows(source storage.RowReader, table api.TableID, request *api.Request) (response api.Response, err error) {
-	if request.Kind == api.KindRange {
-		response.Rows, response.Next, err = source.ReadRange(storage.RangeQuery{
-			Table: table, Start: request.Key, End: request.End, Limit: forward.GetRowLimit(request), Reverse: request.Reverse,
-			StopBytes: request.ReplyByteLimit, MaxStepCount: forward.GetMaxStepCount(request),
-		})
-		if errors.Is(err, storage.ErrStepLimit) {
-			return api.Response{RequiredByteLimit: forward.FindStepByteLimit(request)}, nil
-		}
+// ReadRows returns the rows that request selects, or only a RequiredByteLimit, or an Error for a QUERY. isFenced is as in
+// ReadPage.
+func ReadRows(source storage.RowReader, tables Tables, request *api.Request, isFenced bool) (response api.Response, err error) {
+	if request.Kind.IsPage() {
+		response, err = readPageResponse(source, tables, request, isFenced)
 	} else {
-		response, err = readKey(source, table, request)
+		response, err = readKey(source, tables.Rows, request)
 	}
 	if required := max(response.RequiredByteLimit, forward.FindRequiredByteLimit(request, &response)); required > 0 {
 		response = api.Response{RequiredByteLimit: required}
+	}
+	return response, err
+}
+
+// ErrRowMissing answers a QUERY for which JoinRows has failed.
+var ErrRowMissing = api.Errorf(api.CodeRefused,
+	"the index has an entry without a row: repeat the query, and run 'quorate verify' if that fails too")
+
+func readPageResponse(source storage.RowReader, tables Tables, request *api.Request, isFenced bool) (api.Response, error) {
+	page, err := ReadPage(source, tables, request, PageOptions{}, isFenced)
+	response := api.Response{Rows: page.Rows, Next: page.Next, RequiredByteLimit: page.RequiredByteLimit}
+	getRow := func(offset int, _ []byte) storedvalue.Value { return page.Targets[offset].Value }
+	switch {
+	case err != nil || request.Kind == api.KindRange:
+	case page.IsNotReady:
+		response.Error = NewNotReadyError(request)
+	case !JoinRows(request, &response, getRow):
+		response = api.Response{Error: ErrRowMissing}
 	}
 	return response, err
 }
@@ -50,13 +64,13 @@ type SnapshotResult struct {
 
 // ReadSnapshot answers a read with api.AtSnapshot. unixMillis is the cluster's time.
 func ReadSnapshot(
-	store storage.Store, table api.TableID, request *api.Request, unixMillis int64,
+	store storage.Store, tables Tables, request *api.Request, unixMillis int64,
 ) (SnapshotResult, error) {
 	snapshot := store.FindSnapshot(request.Snapshot.ID, unixMillis)
 	if snapshot == nil {
 		return newFailure(ErrSnapshotLost), nil
 	}
-	status := snapshot.GetTableStatus(table)
+	status := snapshot.GetTableStatus(tables.Rows)
 	switch status {
 	case storage.TableAbsent:
 		return newFailure(api.Errorf(api.CodeErr, "table %.128q%s", request.Table, api.NewerTableSuffix)), nil
@@ -65,7 +79,7 @@ func ReadSnapshot(
 			"table %.128q is fenced in the snapshot, because acknowledged writes may be missing: take a new SNAPSHOT once the fence is lifted",
 			request.Table)), nil
 	}
-	response, err := ReadRows(snapshot, table, request)
+	response, err := ReadRows(snapshot, tables, request, false)
 	if errors.Is(err, storage.ErrSnapshotClosed) {
 		return newFailure(ErrSnapshotLost), nil
 	}
@@ -74,7 +88,7 @@ func ReadSnapshot(
 		refusal.Dependent = true
 		return SnapshotResult{Response: api.Response{Error: refusal}, UndecidedIndex: undecided.Version.Index}, nil
 	}
-	if response.RequiredByteLimit == 0 {
+	if response.RequiredByteLimit == 0 && response.Error == nil {
 		response.InDoubt = status == storage.TableInDoubt
 		response.UnixMillis = request.Snapshot.ID.UnixMillis
 	}

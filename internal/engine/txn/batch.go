@@ -109,6 +109,9 @@ func (p *Preparer) Prepare(requests []api.Request) *Batch {
 		}
 		if r.markReadyIfRead(); r.state == stateReady {
 			speculateEdits(p.codec, r)
+			if r.transaction.HasDocuments() && readOwners(p.store, storedvalue.ReadOptions{MemoryOnly: true}, r) != nil {
+				r.state, r.needsOwners = stateReading, true // A worker repeats the read, and reports an error.
+			}
 		}
 	}
 	return batch

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
@@ -26,6 +27,8 @@ type catalog struct {
 	// flaggedTables holds those of lostWriteTables that flag unused IDs, and flaggedEpochs their epochs.
 	flaggedTables []api.TableID
 	flaggedEpochs map[api.TableID]uint64
+	// indexSets holds the table.indexes that are not nil.
+	indexSets map[api.TableID]*evaluate.IndexSet
 }
 
 type table struct {
@@ -41,12 +44,14 @@ type table struct {
 	hasSynchronousFence bool
 	// lastFenceEpoch is the latest epoch whose orphans may write this table.
 	lastFenceEpoch uint64
+	// indexes is nil if the table has none.
+	indexes *evaluate.IndexSet
 }
 
 func newCatalog(state *metadata.State, seed hashSeed, getAwaited func(*metadata.Fence) api.NodeSet) *catalog {
 	c := &catalog{
 		byName: map[string]*table{}, logged: &logentry.Catalog{NextTable: state.NextTable},
-		dictionaryTables: map[uint32]api.TableID{},
+		dictionaryTables: map[uint32]api.TableID{}, indexSets: map[api.TableID]*evaluate.IndexSet{},
 	}
 	c.state = state
 	c.seed = seed

@@ -53,7 +53,7 @@ func (c *catalogChecks) resolveTables(r *prefetchedRequest) (fenceError, err *ap
 		if operation.WritesKey() && !slices.Contains(c.writtenTables, t) {
 			c.writtenTables = append(c.writtenTables, t)
 		}
-		isBlind = isBlind && !operation.ReadsKey()
+		isBlind = isBlind && !operation.ReadsKey() && t.indexes == nil // A write of an indexed table reads the old row.
 		if t.fenceError != nil {
 			if fenced == nil || t.lastFenceEpoch > fenced.lastFenceEpoch {
 				fenced = t

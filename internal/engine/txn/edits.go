@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/codec/storedvalue"
@@ -54,7 +56,7 @@ type reservation struct {
 // speculateEdits is stage 1. It runs outside the state machine, once the rows of r are read.
 func speculateEdits(codec *storedvalue.Codec, r *prefetchedRequest) {
 	if r.transaction.HasDocuments() {
-		r.transaction.ComputeEdits(codec, prefetchedRows{}, evaluate.MaxSmallWork)
+		r.transaction.ComputeEdits(codec, prefetchedRows{}, r.transaction.GetSpeculativeWork())
 	}
 }
 
@@ -122,7 +124,7 @@ func (s *Sequencer) completeEdits(r *prefetchedRequest) (isComplete bool) {
 	s.currentRows = currentRows{&s.overlay, r}
 	spentWork, isComplete := r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxSmallWork)
 	s.editWork += spentWork
-	if isComplete {
+	if isComplete && s.completeOwners(r) {
 		if spentWork > 0 {
 			s.host.CountEvent("edit_repeated")
 		}
@@ -154,7 +156,7 @@ func (s *Sequencer) startEditJob(r *prefetchedRequest) {
 	r.batch.workerWaitCount++
 	host.RunChecked(s.host, host.QueueRead, "read a document", func() error {
 		r.transaction.ComputeEdits(codec, rows, evaluate.MaxWork)
-		return rows.err
+		return cmp.Or(rows.err, readOwners(rows.store, storedvalue.ReadOptions{Spilled: rows.isSpilled}, r))
 	}, r.leaveJob)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/scope"
@@ -171,7 +172,7 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 	e.scanCount++
 	var tables []*table
 	for i := range s.state.Tables {
-		if t := s.catalog.byName[s.state.Tables[(e.scanCount+i)%len(s.state.Tables)].Name]; t.fenceError == nil {
+		if t := s.catalog.byName[s.state.Tables[(e.scanCount+i)%len(s.state.Tables)].Name]; t.fenceError == nil && t.Index == nil {
 			tables = append(tables, t)
 		} else {
 			delete(e.cursors, t.ID) // A merged write may expire before it.
@@ -210,7 +211,7 @@ func (e *Expirer) finishScan(now host.Time) {
 	for i := range scan.batch.requests {
 		request := &scan.batch.requests[i]
 		t, err := s.catalog.resolve(request.Operations[0].Table, api.TableID(request.Tag))
-		if err != nil || t.fenceError != nil || isRefused || s.overlay.bytes > s.overlayBytes.Limit {
+		if err != nil || t.fenceError != nil || isRefused || s.overlay.bytes > s.overlayBytes.Limit || !s.completeExpiryEdit(request) {
 			delete(scan.cursors, api.TableID(request.Tag))
 			continue
 		}
@@ -225,6 +226,17 @@ func (e *Expirer) finishScan(now host.Time) {
 	}
 	scan.batch.Release()
 	maps.Copy(e.cursors, scan.cursors)
+}
+
+// completeExpiryEdit reports whether the changes of the indexes are known for the row at the end of the log. They are unless
+// an index or the row has changed since the prefetch, and a later scan then repeats the key.
+func (s *Sequencer) completeExpiryEdit(r *prefetchedRequest) bool {
+	if r.setIndexes(s.catalog, true); !r.transaction.HasDocuments() {
+		return true
+	}
+	s.currentRows = currentRows{&s.overlay, r}
+	_, isComplete := r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxWork)
+	return isComplete && s.completeOwners(r)
 }
 
 func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
@@ -243,6 +255,7 @@ func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
 		s.tracker.AddRead(s.caller, new(api.Response), s.dependencies)
 		return
 	}
+	s.linkIndexWrites(r.pending)
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, r.pending)
 	s.logWrite(r.pending, e.scope)
 }

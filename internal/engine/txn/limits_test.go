@@ -134,20 +134,20 @@ func TestAwaitsReadEachFrameOnceAndWithinTheUsersRate(t *testing.T) {
 
 func TestRangeSelectsSuspendedKeysInBothDirections(t *testing.T) {
 	set := newSuspendedSet()
-	newWrite := func(table api.TableID, key string) *pendingWrite {
-		return &pendingWrite{entry: logentry.Entry{Writes: []logentry.Write{{Table: table, Key: []byte(key)}}}}
+	newWrite := func(table api.TableID, key string) []logentry.Write {
+		return []logentry.Write{{Table: table, Key: []byte(key)}}
 	}
 	for table := range api.TableID(3) {
 		for key := range strings.SplitSeq("abbcde", "") {
-			set.countKeys(newWrite(table, key), 1)
+			set.keys.addWrites(newWrite(table, key))
 		}
 	}
-	set.countKeys(newWrite(1, "b"), -1)
-	set.countKeys(newWrite(1, "c"), -1)
+	set.keys.removeWrites(newWrite(1, "b"))
+	set.keys.removeWrites(newWrite(1, "c"))
 	for _, isReverse := range []bool{false, true} {
 		for end, keys := range map[string]string{"": "bde", "e": "bd"} {
 			selector := keySelector{table: 1, start: []byte("b"), end: []byte(end), isReverse: isReverse, limit: 10}
-			selector.addSuspended(&set)
+			set.keys.selectKeys(&selector)
 			expected := []byte(keys)
 			if isReverse {
 				slices.Reverse(expected)

@@ -27,6 +27,8 @@ type overlay struct {
 	suspended      suspendedSet
 	// links holds the written keys, and the newest write of each request ID.
 	links linkTable
+	// indexKeys holds the keys of listIndexWrites.
+	indexKeys sortedKeys
 	// runs covers a contiguous part of writes, each with at least runKeyCount written keys.
 	runs               deque.Deque[sortedRun]
 	runKeyCount        int
@@ -36,7 +38,9 @@ type overlay struct {
 }
 
 func newOverlay(maxBytes int) overlay {
-	return overlay{links: newLinkTable(maxBytes), runKeyCount: sortedRunKeyCount, suspended: newSuspendedSet()}
+	return overlay{
+		links: newLinkTable(maxBytes), indexKeys: newSortedKeys(), runKeyCount: sortedRunKeyCount, suspended: newSuspendedSet(),
+	}
 }
 
 type pendingWrite struct {
@@ -66,6 +70,14 @@ func newPendingWrite(keyCount int) *pendingWrite {
 	return pending
 }
 
+// listIndexWrites returns the changes of indexes that accompany rows. It omits those of a build, which no query reads.
+func (p *pendingWrite) listIndexWrites() []logentry.Write {
+	if writes := p.entry.Writes; len(writes) > 1 && !writes[0].IsIndexEntry {
+		return writes[len(p.entry.ListRowWrites()):]
+	}
+	return nil
+}
+
 // hashSeed differs between epochs, so that a client cannot choose keys that share a bucket. It affects no result.
 type hashSeed uint64
 
@@ -84,6 +96,7 @@ func (o *overlay) add(pending *pendingWrite) {
 			o.deleteCount++
 		}
 	}
+	o.indexKeys.addWrites(pending.listIndexWrites())
 	if pending.entry.ID != (api.RequestID{}) {
 		if earlier := o.findByID(pending.idLink.hash, pending.entry.ID); earlier != nil {
 			o.links.removeLink(&earlier.idLink)
@@ -241,6 +254,7 @@ func (o *overlay) remove(pending *pendingWrite) {
 			o.deleteCount--
 		}
 	}
+	o.indexKeys.removeWrites(pending.listIndexWrites())
 	o.links.removeLink(&pending.idLink)
 	if pending.wasSuspendable {
 		o.suspendableCount--

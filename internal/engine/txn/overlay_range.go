@@ -47,9 +47,13 @@ func (s *keySelector) compareKeys(left, right []byte) int {
 	return bytes.Compare(left, right)
 }
 
+func (s *keySelector) containsKey(table api.TableID, key []byte) bool {
+	return table == s.table && bytes.Compare(key, s.start) >= 0 && (len(s.end) == 0 || bytes.Compare(key, s.end) < 0)
+}
+
 // addKey reports whether the key is in the span.
 func (s *keySelector) addKey(table api.TableID, key []byte) bool {
-	if table != s.table || bytes.Compare(key, s.start) < 0 || (len(s.end) > 0 && bytes.Compare(key, s.end) >= 0) {
+	if !s.containsKey(table, key) {
 		return false
 	}
 	s.keys = append(s.keys, key)
@@ -74,7 +78,7 @@ func (s *keySelector) compactKeys() {
 }
 
 func (s *keySelector) addWrite(pending *pendingWrite) {
-	for i := range pending.entry.Writes {
+	for i := range pending.entry.ListRowWrites() {
 		s.addKey(pending.entry.Writes[i].Table, pending.entry.Writes[i].Key)
 	}
 }
@@ -91,17 +95,6 @@ func (s *keySelector) findBound() (bound tableKey, step int) {
 	}
 }
 
-func (s *keySelector) addSuspended(set *suspendedSet) {
-	bound, _ := s.findBound()
-	scan := set.keys.Ascend
-	if s.isReverse {
-		scan = set.keys.Descend
-	}
-	scan(suspendedKey{tableKey: bound}, func(written suspendedKey) bool {
-		return s.addKey(written.table, written.key) || compareTableKeys(written.tableKey, bound) == 0
-	})
-}
-
 func (s *keySelector) addRun(run sortedRun) {
 	bound, step := s.findBound()
 	offset, _ := slices.BinarySearchFunc(run.keys, bound, compareTableKeys)
@@ -111,8 +104,8 @@ func (s *keySelector) addRun(run sortedRun) {
 	}
 }
 
-// selectKeys returns the keys that selector selects among those that the overlay's writes name.
-func (o *overlay) selectKeys(selector *keySelector) [][]byte {
+// selectRowKeys offers selector the keys that the overlay's writes name, without those of indexes.
+func (o *overlay) selectRowKeys(selector *keySelector) {
 	o.extendRuns()
 	for run := range o.runs.Iter() {
 		selector.addRun(run)
@@ -120,7 +113,7 @@ func (o *overlay) selectKeys(selector *keySelector) [][]byte {
 	for pending := range o.pinned.Iter() {
 		selector.addWrite(pending)
 	}
-	selector.addSuspended(&o.suspended)
+	o.suspended.keys.selectKeys(selector)
 	sortedStart, sortedEnd := o.findSortedOffsets()
 	for offset := range sortedStart {
 		selector.addWrite(o.writes.At(offset))
@@ -128,8 +121,6 @@ func (o *overlay) selectKeys(selector *keySelector) [][]byte {
 	for offset := sortedEnd; offset < o.writes.Len(); offset++ {
 		selector.addWrite(o.writes.At(offset))
 	}
-	selector.compactKeys()
-	return selector.keys
 }
 
 // findSortedOffsets returns the part of writes that runs covers.
@@ -148,11 +139,11 @@ func (o *overlay) extendRuns() {
 		if end == o.writes.Len() {
 			return
 		}
-		keyCount += len(o.writes.At(end).links)
+		keyCount += len(o.writes.At(end).entry.ListRowWrites())
 	}
 	keys := make([]tableKey, 0, keyCount)
 	for offset := start; offset < end; offset++ {
-		for _, write := range o.writes.At(offset).entry.Writes {
+		for _, write := range o.writes.At(offset).entry.ListRowWrites() {
 			keys = append(keys, tableKey{write.Table, write.Key})
 		}
 	}

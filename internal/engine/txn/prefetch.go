@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -79,7 +78,7 @@ func (b *Batch) IsReading() bool { return b.workerWaitCount > 0 }
 // assignJob adds r to queries, to the collected rows, or to a job of its own. It starts a job that is full.
 func (s *Sequencer) assignJob(r *prefetchedRequest, queries *readJob) {
 	switch readCount := s.planQuery(r) + r.countUnreadKeys(); {
-	case readCount == 0 && !r.needsRecord:
+	case readCount == 0 && !r.needsRecord && !r.needsOwners:
 		r.finishReading()
 	case readCount >= readsPerJob:
 		var job readJob
@@ -145,8 +144,8 @@ func (s *Sequencer) planQuery(r *prefetchedRequest) (readCount int) {
 	switch {
 	case r.query == nil:
 		return 0
-	case r.Kind == api.KindRange:
-		r.rangeLimit = forward.GetRowLimit(r.Request) + s.countSpareRows(r.Request)
+	case r.Kind.IsPage():
+		r.spareCount = s.countSpareRows(r)
 		return readsPerJob
 	case r.Kind == api.KindAwait:
 		r.needsAwaitedTables = s.mayBeBelowMinimum(r) && !s.staysInOverlay(r.Position)

@@ -44,12 +44,12 @@ func (p *prefetcher) readAll(requests []*prefetchedRequest) error {
 			return err
 		}
 	}
-	return nil
+	return readOwners(p.store, storedvalue.ReadOptions{Spilled: p.isSpilled}, requests...)
 }
 
 func (p *prefetcher) readBeforeRows(r *prefetchedRequest) error {
 	if r.Consistency == api.AtSnapshot {
-		result, err := storeread.ReadSnapshot(p.store, r.keys[0].Table, r.Request, p.unixMillis)
+		result, err := storeread.ReadSnapshot(p.store, r.tables, r.Request, p.unixMillis)
 		r.snapshotResult = &result
 		return err
 	}
@@ -58,8 +58,8 @@ func (p *prefetcher) readBeforeRows(r *prefetchedRequest) error {
 			return err
 		}
 	}
-	if r.Kind == api.KindRange && r.keys[0].Table != 0 {
-		return p.readRange(r)
+	if r.Kind.IsPage() && r.tables.Rows != 0 {
+		return p.readPage(r)
 	}
 	return readRecord(p.store, r, storedvalue.ReadOptions{Spilled: p.isSpilled})
 }
@@ -98,20 +98,16 @@ func iterateUnreadKeys(requests []*prefetchedRequest) iter.Seq2[*prefetchedReque
 	}
 }
 
-func (p *prefetcher) readRange(r *prefetchedRequest) (err error) {
-	r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{
-		Table: r.keys[0].Table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.isSpilled,
-		StopBytes: r.ReplyByteLimit, SpareCount: r.rangeLimit - forward.GetRowLimit(r.Request),
-		MaxStepCount: forward.GetMaxStepCount(r.Request),
-	})
-	if errors.Is(err, storage.ErrStepLimit) {
-		r.requiredByteLimit = forward.FindStepByteLimit(r.Request)
-		return nil
+func (p *prefetcher) readPage(r *prefetchedRequest) (err error) {
+	options := storeread.PageOptions{SpareCount: r.spareCount, Spilled: p.isSpilled}
+	r.page, err = storeread.ReadPage(p.store, r.tables, r.Request, options, p.store.IsFenced(r.tables.Rows))
+	r.requiredByteLimit = r.page.RequiredByteLimit
+	if r.Kind == api.KindRange && r.requiredByteLimit == 0 {
+		stored := api.Response{Rows: r.page.Rows[:min(len(r.page.Rows), max(r.Limit, 0))], Next: r.page.Next}
+		r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &stored)
 	}
-	stored := api.Response{Rows: r.rows[:min(len(r.rows), max(r.Limit, 0))], Next: r.next}
-	r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &stored)
 	if r.requiredByteLimit > 0 {
-		r.rows = nil
+		r.page = storeread.Page{}
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/storeread"
 )
 
 // A range prefetches spare rows beyond its limit, because unapplied deletes may remove some: minSpareRows,
@@ -13,8 +14,14 @@ import (
 // is deferred, or at the maximum byte limit its page is short.
 const minSpareRows, spareRowBytes = 4, 64
 
-func (s *Sequencer) countSpareRows(request *api.Request) int {
-	return minSpareRows + min(s.overlay.deleteCount, request.ReplyByteLimit/spareRowBytes)
+// countSpareRows counts only the deletes in the bounds of a QUERY, because each spare entry costs the read of a row.
+func (s *Sequencer) countSpareRows(r *prefetchedRequest) int {
+	maxCount := r.ReplyByteLimit / spareRowBytes
+	if r.Kind == api.KindQuery {
+		selector := keySelector{table: r.tables.Index, start: r.Key, end: r.End, isReverse: r.Reverse}
+		return 1 + s.overlay.indexKeys.countKeys(&selector, maxCount)
+	}
+	return minSpareRows + min(s.overlay.deleteCount, maxCount)
 }
 
 func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
@@ -25,6 +32,13 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 	t, err := s.catalog.resolve(r.Table, key.Table)
 	if err != nil {
 		return err
+	}
+	if r.Kind == api.KindQuery {
+		if tables, err := storeread.ResolveTables(s.state, t.Table, r.Request); err != nil {
+			return err
+		} else if tables != r.tables {
+			return storeread.NewNotReadyError(r.Request) // The index is newer than the prefetch.
+		}
 	}
 	if r.Consistency == api.AtSnapshot {
 		s.sequenceSnapshotRead(r)
@@ -39,14 +53,19 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 		return t.fenceError
 	}
 	response := api.Response{InDoubt: t.fenceError != nil}
-	if r.Kind == api.KindGet {
+	switch r.Kind {
+	case api.KindGet:
 		s.readKey(key, r.Key)
 		response.Found = key.Value.Found
 		response.Value = key.Value.Data
 		response.Version = key.Value.Version
 		response.ExpiresAt = key.Value.ExpiresAt
-	} else {
+	case api.KindRange:
 		response.Rows, response.Next = s.mergeRange(r, t.ID)
+	default:
+		if err := s.readQuery(r, t, &response); err != nil {
+			return err
+		}
 	}
 	r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &response)
 	if r.requiredByteLimit == 0 {
@@ -58,13 +77,20 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 // mergeRange applies the overlay to the span that the prefetch covered, until the page reaches the request's
 // limit or api.MaxRangeBytes. The read depends on the newest write to each key up to its cursor.
 func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []api.Row, next []byte) {
-	selector := keySelector{table: table, start: r.Key, end: r.End, isReverse: r.Reverse, limit: r.rangeLimit + 1}
-	if len(r.next) > 0 && r.Reverse {
-		selector.start = r.next
-	} else if len(r.next) > 0 {
-		selector.end = r.next
+	selector := keySelector{table: table, start: r.Key, end: r.End, isReverse: r.Reverse}
+	selector.limit = forward.GetRowLimit(r.Request) + r.spareCount + 1
+	if len(r.page.Next) > 0 && r.Reverse {
+		selector.start = r.page.Next
+	} else if len(r.page.Next) > 0 {
+		selector.end = r.page.Next
 	}
-	stored, written := r.rows, s.overlay.selectKeys(&selector)
+	if r.Kind == api.KindQuery {
+		s.overlay.indexKeys.selectKeys(&selector)
+	} else {
+		s.overlay.selectRowKeys(&selector)
+	}
+	selector.compactKeys()
+	stored, written := r.page.Rows, selector.keys
 	// If the selection is truncated, the page must end before its last key.
 	isTruncated := len(written) == selector.limit
 	page = make([]api.Row, 0, min(r.Limit, len(stored)+len(written)))
@@ -99,5 +125,5 @@ func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []
 			size = size + len(row.Key) + storedvalue.GetSize(row.Value)
 		}
 	}
-	return page, r.next
+	return page, r.page.Next
 }

@@ -68,18 +68,21 @@ type prefetchedRequest struct {
 	requiredByteLimit int
 	// needsRecord says that record and lostRows have yet to be read.
 	needsRecord bool
+	// needsOwners says that Prepare has left only the reads of unique entries.
+	needsOwners bool
 	record      storage.RequestRecord
 	lostRows    []lostRow
 	// query is set for a request that reads more than keys and its record.
 	*query
 }
 
-// query holds the reads of a RANGE, or of a request that names a position, a snapshot, a tombstone or lost IDs.
+// query holds the reads of a RANGE or a QUERY, or of a request that names a position, a snapshot, a tombstone or lost IDs.
 type query struct {
-	// rangeLimit allows for the rows that unapplied deletes may remove.
-	rangeLimit int
-	rows       []api.Row
-	next       []byte
+	// tables is zero if the batch's catalog has not resolved those of a read.
+	tables storeread.Tables
+	// spareCount allows for the rows that unapplied deletes may remove from page.
+	spareCount int
+	page       storeread.Page
 	// mergedIndex and isAborted describe Request.Position.
 	mergedIndex uint64
 	isAborted   bool
@@ -109,16 +112,15 @@ func (r *prefetchedRequest) planReads(c *catalog) {
 	}
 	key := &r.keys[0]
 	key.Table = c.findID(r.Table)
-	if r.Consistency == api.AtSnapshot {
-		r.query = new(query)
-		return
-	}
-	if r.Kind == api.KindGet {
+	if r.Kind == api.KindGet && r.Consistency != api.AtSnapshot {
 		key.Hash = c.seed.hashKey(key.Table, r.Key)
 		key.NeedsValue = key.Table != 0
 	}
-	if r.Kind == api.KindRange || r.namesPosition() {
+	if r.Kind.IsPage() || r.Consistency == api.AtSnapshot || r.namesPosition() {
 		r.query = new(query)
+		if t := c.byID[key.Table]; t != nil {
+			r.tables, _ = storeread.ResolveTables(c.state, t.Table, r.Request) // The sequencer reports the error.
+		}
 	}
 }
 
@@ -136,6 +138,7 @@ func (r *prefetchedRequest) planOperations(c *catalog) {
 		}
 	}
 	r.planWrites()
+	r.setIndexes(c, false)
 }
 
 // markReadyIfRead ends the reading of a request whose batch is not open yet, if no read remains.

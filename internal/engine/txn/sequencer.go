@@ -76,7 +76,7 @@ type Appender interface {
 //   - An entry carries whole rows, and is immutable once appended. Nothing after the sequencer evaluates an operation.
 //
 // The Expirer (expiry.go) proposes deletes from a scan of the store. They are prefetched, evaluated and logged like a
-// client's, but have no session, ID or admission.
+// client's, but have no session, ID or admission. The IndexBuilder (index_build.go) logs an index's first entries likewise.
 type Sequencer struct {
 	// safeIndexScope commits the writes of unused_ids.go.
 	safeIndexScope *commit.Scope
@@ -163,7 +163,8 @@ func (s *Sequencer) SetState(state *metadata.State, getAwaited func(*metadata.Fe
 	previous := s.catalog
 	s.codec.SetState(state)
 	s.state, s.catalog = state, newCatalog(state, s.seed, getAwaited)
-	s.environment = evaluate.Environment{Epoch: state.Epoch, Refresher: overlayRefresher{s}}
+	s.catalog.addIndexes(previous)
+	s.environment = evaluate.Environment{Epoch: state.Epoch, Refresher: overlayRefresher{s}, RefreshOwner: s.refreshOwner}
 	s.environment.Catalog = s.catalog.logged
 	s.Scopes.setState(state)
 	if previous == nil || !reflect.DeepEqual(previous.logged, s.catalog.logged) {
@@ -213,6 +214,7 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 // arranges the response itself.
 func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	if request.checks.catalog != s.catalog {
+		request.setIndexes(s.catalog, true)
 		request.checks.evaluate(s.catalog, request)
 	}
 	if request.checks.accessError != nil {
@@ -224,7 +226,7 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	switch request.Kind {
 	case api.KindWrite:
 		return s.sequenceWrite(request)
-	case api.KindGet, api.KindRange:
+	case api.KindGet, api.KindRange, api.KindQuery:
 		return s.sequenceRead(request)
 	case api.KindAwait:
 		return s.sequenceAwait(request)

@@ -3,8 +3,6 @@ package txn
 import (
 	"maps"
 
-	"github.com/tidwall/btree"
-
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
@@ -27,7 +25,7 @@ var errSuspendedFull = api.NewOverloadError(
 type suspendedSet struct {
 	byIndex map[uint64]*pendingWrite
 	// keys holds the written keys in order, so that a range visits only its own.
-	keys *btree.BTreeG[suspendedKey]
+	keys sortedKeys
 	// lastResumeIndex is the index of the newest copy.
 	lastResumeIndex uint64
 	// isReleasing says that the last release has reached maxPassKeys.
@@ -41,29 +39,8 @@ type userScope struct {
 	scope *commit.Scope
 }
 
-type suspendedKey struct {
-	tableKey
-	writeCount int
-}
-
 func newSuspendedSet() suspendedSet {
-	isLess := func(left, right suspendedKey) bool { return compareTableKeys(left.tableKey, right.tableKey) < 0 }
-	keys := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
-	return suspendedSet{byIndex: map[uint64]*pendingWrite{}, keys: keys, drains: map[userScope]*monitor.Drain{}}
-}
-
-// countKeys adds pending's keys if sign is 1, and removes them if it is -1.
-func (s *suspendedSet) countKeys(pending *pendingWrite, sign int) {
-	for _, write := range pending.entry.Writes {
-		counted := suspendedKey{tableKey: tableKey{write.Table, write.Key}}
-		previous, _ := s.keys.Get(counted)
-		counted.writeCount = previous.writeCount + sign
-		if counted.writeCount == 0 {
-			s.keys.Delete(counted)
-		} else {
-			s.keys.Set(counted)
-		}
-	}
+	return suspendedSet{byIndex: map[uint64]*pendingWrite{}, keys: newSortedKeys(), drains: map[userScope]*monitor.Drain{}}
 }
 
 // visitQueue visits the entries that take returns, up to maxPassKeys. It reports whether take may have more.
@@ -83,7 +60,7 @@ func (s *suspendedSet) visitQueue(take func() *commit.Transaction, visit func(*p
 func (s *Sequencer) addSuspended(pending *pendingWrite) {
 	set := &s.overlay.suspended
 	set.byIndex[pending.Index] = pending
-	set.countKeys(pending, 1)
+	set.keys.addWrites(pending.entry.ListRowWrites())
 	s.suspendedBytes.GetAccount(pending.Caller.User).Add(pending.bytes)
 }
 
@@ -181,7 +158,7 @@ func (s *Sequencer) releaseSuspended(appliedIndex uint64) {
 func (s *Sequencer) release(pending *pendingWrite) {
 	set := &s.overlay.suspended
 	delete(set.byIndex, pending.Index)
-	set.countKeys(pending, -1)
+	set.keys.removeWrites(pending.entry.ListRowWrites())
 	s.suspendedBytes.GetAccount(pending.Caller.User).Add(-pending.bytes)
 	if pending.entry.Kind == logentry.KindWrite {
 		s.overlay.remove(pending)

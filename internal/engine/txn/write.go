@@ -76,6 +76,9 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	if !s.completeEdits(r) {
 		return nil
 	}
+	if err := r.transaction.FindRejectedPut(); err != nil {
+		return err
+	}
 	s.markIDUsed(r)
 	pending := r.pending
 	pending.entry.WeakRules = writeScope.WeakRules
@@ -92,6 +95,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		s.writtenTables = nil
 	}
 	s.flagReportedIDs(r)
+	s.linkIndexWrites(pending)
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
 	if err := s.checkSuspension(writeScope); err != nil {
 		return err

@@ -83,6 +83,7 @@ func TestOpenAPISchemasMatchTheMessageTypes(t *testing.T) {
 		"GetRequest": getRequest{}, "RangeRequest": rangeRequest{}, "AwaitRequest": awaitRequest{},
 		"OutcomeRequest": outcomeRequest{},
 		"CancelRequest":  cancelRequest{}, "ChangesRequest": changesRequest{}, "Row": rangeRow{}, "Change": change{},
+		"QueryRequest": queryRequest{}, "QueryReply": rangeReply{}, "CountReply": countReply{},
 		"Loss": service.Loss{}, "FieldCondition": document.ConditionMessage{}, "Error": errorReply{},
 	} {
 		var fieldNames []string

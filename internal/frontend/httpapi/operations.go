@@ -49,6 +49,7 @@ var routes = map[string]operation{
 	transactionPattern: newOperation(runTransaction),
 	"POST /v1/get":     newOperation(runGet),
 	"POST /v1/range":   newOperation(runRange),
+	"POST /v1/query":   newOperation(runQuery),
 	"POST /v1/await":   newOperation(runAwait),
 	"POST /v1/outcome": newOperation(runOutcome),
 	cancelPattern:      newOperation(runCancel),
@@ -145,11 +146,19 @@ func runRange(e *exchange, message *rangeRequest) (any, error) {
 		Kind: api.KindRange, Key: message.Start, End: message.End, Limit: limit, Reverse: message.Reverse,
 	}
 	response, err := e.executeRead(&request, message.readOptions)
+	return newRangeReply(&response, message.AsJSON), err
+}
+
+func newRangeReply(response *api.Response, asJSON bool) rangeReply {
 	rows := make([]rangeRow, len(response.Rows))
 	for i, row := range response.Rows {
-		rows[i] = rangeRow{row.Key, convertValue(row.Value, message.AsJSON), row.Version, computeTTL(&response, row.ExpiresAt)}
+		rows[i] = rangeRow{row.Key, convertValue(row.Value, asJSON), row.Version, computeTTL(response, row.ExpiresAt)}
 	}
-	return rangeReply{rows, newOptional(byteString(response.Next), len(response.Next) > 0), response.InDoubt}, err
+	return rangeReply{rows, getNext(response), response.InDoubt}
+}
+
+func getNext(response *api.Response) *byteString {
+	return newOptional(byteString(response.Next), len(response.Next) > 0)
 }
 
 func runChanges(e *exchange, message *changesRequest) (any, error) {

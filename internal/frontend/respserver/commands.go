@@ -53,7 +53,7 @@ const (
 )
 
 var unknownCommand = commandSpecification{run: func(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
-	const names = "PUT, PATCH, DELETE, ADD, TXN, GET, RANGE, SNAPSHOT, AWAIT, OUTCOME, CANCEL, POSITION, LOSSES and CHANGES"
+	const names = "PUT, PATCH, DELETE, ADD, TXN, GET, RANGE, QUERY, SNAPSHOT, AWAIT, OUTCOME, CANCEL, POSITION, LOSSES and CHANGES"
 	return nil, fmt.Errorf("unknown command %.64q; the data commands are %s", d.arguments[0], names)
 }}
 
@@ -76,6 +76,7 @@ func buildCommandTable() map[string]*commandSpecification {
 		"TXN":      {syntax: transactionSyntax, minArguments: 1, parse: parseTransaction},
 		"GET":      {syntax: getSyntax, minArguments: 2, weight: getWeight, parse: parseGet},
 		"RANGE":    {syntax: rangeSyntax, minArguments: 3, weight: pageWeight, parse: parseRange},
+		"QUERY":    {syntax: querySyntax, minArguments: 2, weight: pageWeight, parse: parseQuery},
 		"SNAPSHOT": {syntax: snapshotSyntax, parse: parseSnapshot},
 		"AWAIT":    {syntax: "AWAIT position [SCOPE scope]", minArguments: 1, parse: parseAwait},
 		"OUTCOME":  {syntax: "OUTCOME request-id [FORUSER user]", minArguments: 1, parse: parseOutcome},

@@ -49,8 +49,12 @@ func (c *call) waitForDigest(member *metadata.Member, argument api.VerifyArgumen
 
 func compareDigests(digests []api.ReplicaDigest) string {
 	stateCounts, hashes := map[string]int{}, map[string]bool{}
+	indexCounts := map[string]int{}
 	for _, digest := range digests {
 		stateCounts[digest.State]++
+		for _, check := range digest.Indexes {
+			indexCounts[check.Result]++
+		}
 		if digest.State == api.DigestReady {
 			hashes[digest.Hash] = true
 		}
@@ -58,11 +62,13 @@ func compareDigests(digests []api.ReplicaDigest) string {
 	switch {
 	case len(hashes) > 1:
 		return api.VerifyDifferent
+	case indexCounts[api.IndexDifferent] > 0:
+		return api.VerifyIndexMismatch
 	case stateCounts[api.DigestCancelled] > 0:
 		return api.VerifyCancelled
 	case stateCounts[api.DigestPending] > 0:
 		return api.VerifyPending
-	case stateCounts[api.DigestReady] < len(digests):
+	case stateCounts[api.DigestReady] < len(digests) || indexCounts[api.IndexUnchecked] > 0:
 		return api.VerifyIncomplete
 	default:
 		return api.VerifyIdentical

@@ -2,6 +2,7 @@ package kvstore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"slices"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/codec/index"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -37,6 +40,8 @@ type Digest struct {
 	Progress float64 `json:"progress"`
 	// Hash is a 128-bit XXH3 hash in hexadecimal.
 	Hash string `json:"hash"`
+	// Indexes needs Store.SetStateSource. RowCount omits their entries.
+	Indexes []api.IndexCheck `json:"indexes,omitempty"`
 }
 
 // digestJob serves the logentry.KindDigest entries of one frame.
@@ -53,6 +58,8 @@ type digestJob struct {
 type digestList struct {
 	mutex sync.Mutex
 	jobs  []*digestJob // Oldest first.
+	// getState may be nil.
+	getState func() *metadata.State
 }
 
 // addJob registers a job before its frame is published as applied, so that GetDigest never misses it.
@@ -78,13 +85,35 @@ func (s *Store) GetDigest(position api.Position) (Digest, error) {
 	if job.result.Ready || job.err != nil || job.lastKey == nil {
 		return job.result, job.err
 	}
-	err := s.useDatabase(func() error {
-		rows := newPrefixSpan(prefixRow)
-		hashedBytes := s.database.estimateBytes(span{lower: rows.lower, upper: job.lastKey})
-		job.result.Progress = float64(hashedBytes) / float64(max(s.database.estimateBytes(rows), hashedBytes, 1))
+	var err error
+	job.result.Progress, err = s.estimateFraction(newPrefixSpan(prefixRow), job.lastKey)
+	return job.result, err
+}
+
+// EstimateFraction implements storage.Store.
+func (s *Store) EstimateFraction(table api.TableID, key []byte) (float64, error) {
+	return s.estimateFraction(newTableSpan(prefixRow, table), encodeTableKey(prefixRow, table, key))
+}
+
+func (s *Store) estimateFraction(rows span, rowKey []byte) (fraction float64, err error) {
+	err = s.useDatabase(func() error {
+		precedingBytes := s.database.estimateBytes(span{lower: rows.lower, upper: rowKey})
+		fraction = float64(precedingBytes) / float64(max(s.database.estimateBytes(rows), precedingBytes, 1))
 		return nil
 	})
-	return job.result, err
+	return fraction, err
+}
+
+// SetStateSource gives digests the definitions of the indexes, which they then compare with their tables. getState may
+// return nil. Call it before the first Apply.
+func (s *Store) SetStateSource(getState func() *metadata.State) { s.digests.getState = getState }
+
+func (l *digestList) newChecker() *index.Checker {
+	var state *metadata.State
+	if l.getState != nil {
+		state = l.getState()
+	}
+	return index.NewChecker(cmp.Or(state, new(metadata.State)))
 }
 
 func (l *digestList) copyJob(position api.Position) digestJob {
@@ -147,10 +176,13 @@ func (l *digestList) hashRows(job *digestJob, snapshot *Snapshot) (Digest, error
 	hasher := xxh3.New()
 	var row []byte
 	var rowCount uint64
+	checker := l.newChecker()
 	err := snapshot.scanRows(newPrefixSpan(prefixRow), func(rowKey []byte, value storedvalue.Value) error {
 		row = appendRowHeader(wire.AppendBytes(row[:0], rowKey), value.Version, value.ExpiresAt)
 		row = wire.AppendBytes(row, value.Data)
-		rowCount++
+		if !checker.AddRow(decodeTable(rowKey), rowKey[tablePrefixBytes:], value.Data) {
+			rowCount++
+		}
 		_, err := hasher.Write(row)
 		unreportedBytes += len(row)
 		if err != nil || unreportedBytes < digestProgressBytes {
@@ -163,5 +195,5 @@ func (l *digestList) hashRows(job *digestJob, snapshot *Snapshot) (Digest, error
 		return Digest{}, err
 	}
 	hash := hasher.Sum128().Bytes()
-	return Digest{Ready: true, RowCount: rowCount, Hash: hex.EncodeToString(hash[:])}, nil
+	return Digest{Ready: true, RowCount: rowCount, Hash: hex.EncodeToString(hash[:]), Indexes: checker.ListResults()}, nil
 }

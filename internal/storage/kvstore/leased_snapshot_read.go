@@ -84,6 +84,14 @@ func (s *leasedSnapshot) Get(
 	return value, err
 }
 
+// GetRows implements storage.Snapshot.
+func (s *leasedSnapshot) GetRows(reads []storage.RowRead) (err error) {
+	for i := 0; i < len(reads) && err == nil; i++ {
+		reads[i].Value, err = s.Get(reads[i].Table, reads[i].Key, reads[i].Options)
+	}
+	return err
+}
+
 // ReadRange implements storage.Snapshot.
 func (s *leasedSnapshot) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
 	keys, page := newRangeSpan(query), rangePage{query: query}

@@ -41,6 +41,8 @@ func (o *serialOrder) checkCalls() {
 			o.checkWriteCall(c)
 		case api.KindGet, api.KindRange:
 			o.checkRead(c)
+		case api.KindQuery:
+			o.checkQuery(c)
 		case api.KindSnapshot:
 			o.checkSnapshot(c)
 		case api.KindAwait:
@@ -94,6 +96,10 @@ func (o *serialOrder) checkWriteCall(c *call) {
 	unassigned := api.Position{Epoch: c.servedEpoch}
 	// A resend gets the conflict of the request's first attempt again.
 	minRank := o.observed.findRankBefore(o.attempts[c.getIdentity()][0].invokedAt)
+	if definition := findIndexConflict(c); definition != nil {
+		o.checkIndexConflict(c, definition, minRank)
+		return
+	}
 	for _, lostRows := range o.combineLostRows(c)[1:] {
 		conflicts := func(rank int) bool { return o.model.evaluateWithRows(c, rank, unassigned, lostRows) == nil }
 		if o.searchRanks(minRank, conflicts) != noRank {

@@ -13,8 +13,8 @@ func coversKey(c *call, key tableKey) bool {
 	if string(request.Table) != key.table {
 		return false
 	}
-	if request.Kind == api.KindGet {
-		return string(request.Key) == key.key
+	if request.Kind != api.KindRange {
+		return request.Kind == api.KindQuery || string(request.Key) == key.key
 	}
 	start, end := request.Key, request.End
 	if next := c.Response.Next; len(next) > 0 && request.Reverse {

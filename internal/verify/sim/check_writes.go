@@ -159,6 +159,7 @@ func readsKey(operation api.Operation) bool {
 
 // checkReplica compares every row of n's store with the model at the store's applied index.
 func (o *serialOrder) checkReplica(n *node) {
+	o.checkStoredIndexes(n, n.process.store)
 	snapshot, err := n.process.store.OpenSnapshot()
 	if !o.checkError("open a snapshot", err) {
 		return

@@ -97,6 +97,8 @@ type clusterConfig struct {
 	// readReplicaGroups holds the group of each founding read replica. changesRoles adds roleFaultKinds to the faults.
 	readReplicaGroups []string
 	changesRoles      bool
+	// hasIndexes adds the workload of workload_indexes.go.
+	hasIndexes bool
 }
 
 func (c *clusterConfig) listMembers() []metadata.Member {

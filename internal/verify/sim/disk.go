@@ -48,8 +48,22 @@ type observedStore struct {
 }
 
 func (o observedStore) Apply(frames []logentry.Frame, aborted []uint64) error {
-	o.node.simulation.oracle.observeApply(o.node, o.GetApplied(), frames, aborted)
-	return errors.Join(o.Store.Apply(frames, aborted), o.flushWithProbability(0.01))
+	oracle := &o.node.simulation.oracle
+	oracle.observeApply(o.node, o.GetApplied(), frames, aborted)
+	if len(oracle.indexes) == 0 {
+		return errors.Join(o.Store.Apply(frames, aborted), o.flushWithProbability(0.01))
+	}
+	for i := range frames {
+		if err := o.Store.Apply(frames[i:i+1], aborted); err != nil {
+			return err
+		}
+		// The nodes apply the same frames, and checkReplica covers each one's last state.
+		if logged := oracle.frames[getFirstPosition(&frames[i])]; logged != nil && !logged.hasCheckedIndexes {
+			logged.hasCheckedIndexes = true
+			oracle.checkStoredIndexes(o.node, o.Store)
+		}
+	}
+	return o.flushWithProbability(0.01)
 }
 
 func (o observedStore) GetPressure() float64 { return o.node.storePressure }

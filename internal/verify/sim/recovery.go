@@ -174,6 +174,7 @@ func (s *simulation) runFinalRequests(version int) {
 	}
 	reads := s.requireReports(version)
 	s.requireAnswers(version, []api.Request{write})
+	reads = append(reads, s.requireIndexes(version)...)
 	for _, table := range s.state.ListClientTables() {
 		reads = append(reads, api.Request{Kind: api.KindRange, Table: []byte(table.Name), Limit: api.MaxRangeRows})
 	}

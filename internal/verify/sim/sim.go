@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 	"time"
 )
 
@@ -27,6 +28,7 @@ const (
 	CheckerSingleLeader    Checker = "single_leader"   // P3.
 	CheckerOrder           Checker = "apply_order"     // P4: all nodes store and apply one sequence of frames.
 	CheckerReplicaState    Checker = "replica_state"   // P4: every store equals the model.
+	CheckerIndex           Checker = "index"           // An index equals its table, and a build fails only with cause.
 	CheckerLossRecord      Checker = "loss_record"     // P5: loss records name exactly the lost writes.
 	CheckerLostWrites      Checker = "lost_writes"     // P5: the list of lost writes is true, and complete if it says so.
 	CheckerAwait           Checker = "await"           // P5: LOST and ABORTED are true.
@@ -93,6 +95,9 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	if seed >= firstReadReplicaSeed {
 		config.drawReadReplicas(seed, random)
 	}
+	if config.hasIndexes = seed >= firstIndexedSeed && seed%indexedSeedInterval < indexedSeedCount; config.hasIndexes {
+		config.engine.IndexBuildRows = drawElement(random, 1, 3, config.engine.IndexBuildRows)
+	}
 	s := newSimulation(config, random, trace)
 	s.upgrade = newUpgrade(seed)
 	clients := newWorkload(s)
@@ -109,6 +114,10 @@ func (s *simulation) runRandomFaults(clients *workload) {
 	}()
 	s.schedule(0, clients.runBursts)
 	faults := newFaultInjector(clients)
+	if s.config.hasIndexes {
+		clients.startIndexWorkload()
+		faults.triggers = append(slices.Clip(faults.triggers), "index_batch_logged")
+	}
 	s.schedule(s.random.drawDuration(0, 700*time.Millisecond), faults.runFaults)
 	if s.upgrade.random != nil {
 		s.schedule(time.Duration(s.upgrade.random.Int64N(int64(time.Second))), func() {

@@ -137,6 +137,9 @@ func formatRequest(request *api.Request) string {
 	case api.KindRange:
 		return fmt.Sprintf("RANGE %s %q %q LIMIT %d reverse=%t%s", request.Table, request.Key, request.End, request.Limit,
 			request.Reverse, consistency)
+	case api.KindQuery:
+		return fmt.Sprintf("QUERY %s %+v %q %q LIMIT %d reverse=%t%s", request.Table, *request.Query, request.Key, request.End,
+			request.Limit, request.Reverse, consistency)
 	case api.KindAwait:
 		return fmt.Sprintf("AWAIT %v SCOPE %q", request.Position, request.Scope)
 	case api.KindOutcome:
@@ -165,7 +168,7 @@ func formatResponse(response *api.Response) string {
 			receipt.Position, receipt.Rule, receipt.ConfirmedBy, receipt.Results, receipt.Replayed)
 	case response.Kind == api.KindGet:
 		return fmt.Sprintf("found=%t %s@%v in_doubt=%t", response.Found, decodeValue(response.Value), response.Version, response.InDoubt)
-	case response.Kind == api.KindRange:
+	case response.Kind.IsPage():
 		var rows []string
 		for _, returned := range response.Rows {
 			rows = append(rows, fmt.Sprintf("%s=%s@%v", returned.Key, decodeValue(returned.Value), returned.Version))

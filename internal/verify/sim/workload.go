@@ -29,6 +29,8 @@ type workload struct {
 	// documentProbability is the share of operations that documents.go changes.
 	documentProbability float64
 	isStopped           bool
+	// indexes is nil unless clusterConfig.hasIndexes.
+	indexes *indexWorkload
 
 	serial int64
 	// The remaining fields hold what the clients have learned, oldest first.
@@ -128,6 +130,8 @@ func (w *workload) learnFromResponse(c *call) {
 				w.versions[getOperationKey(&request.Operations[i])] = response.Receipt.Position
 			}
 		}
+	case request.Kind == api.KindQuery:
+		w.indexes.learnNextPage(c)
 	case request.Kind == api.KindGet:
 		w.versions[tableKey{string(request.Table), string(request.Key)}] = response.Version
 	case request.Kind == api.KindOutcome && response.Outcome == api.OutcomePending && response.Version.Index != 0:
@@ -142,6 +146,9 @@ func drawRecent[T any](random randomSource, elements []T) T {
 }
 
 func (w *workload) drawRequest() api.Request {
+	if w.indexes != nil && w.random.drawBool(0.25) {
+		return w.indexes.drawQuery()
+	}
 	switch choice := w.random.IntN(100); {
 	case choice < 20:
 		return w.addConsistency(api.Request{Kind: api.KindGet, Table: w.drawTableName(), Key: w.drawKey()})
@@ -230,6 +237,9 @@ func (w *workload) drawOperation(isBlind bool) api.Operation {
 	case api.OpPut:
 		padding := bytes.Repeat([]byte("0"), drawElement(w.random, 0, 0, w.paddingBytes))
 		operation.Value = slices.Concat(padding, w.takeUniqueValue())
+		if w.indexes != nil {
+			operation.Value = w.indexes.drawValue()
+		}
 		if w.random.drawBool(w.ttlProbability) {
 			operation.TTLSeconds = 1
 		}

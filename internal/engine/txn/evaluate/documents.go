@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/document"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 // An operation that reads its row as a document takes a time that grows with the row: it decompresses, parses, edits and
@@ -41,6 +42,13 @@ type edit struct {
 	timeConditions []timeCondition
 	conflict       *logentry.Conflict
 	work           int
+	// The remaining fields belong to a write of a table with indexes. rejection says why they do not accept the new row.
+	indexes   *IndexSet
+	changes   []indexChange
+	rejection error
+	// owners has the stored row of each of changes that is unique, unless needsOwners is set.
+	owners      []storage.RowRead
+	needsOwners bool
 }
 
 type timeCondition struct {
@@ -102,9 +110,9 @@ func (t *Transaction) ComputeEdits(codec *storedvalue.Codec, rows RowSource, wor
 			if !key.isWritten {
 				*row = rows.GetRow(int(key.firstUse), t.getFirstKey(i), remainingWork/rowWorkFactor+1)
 			}
-			if !key.edit.isValid(row, remainingWork) {
+			if indexes := t.getFirstKey(i).indexes; !key.edit.isValid(row, indexes, remainingWork) {
 				work := document.Work{Limit: min(workLimit-spentWork, remainingWork)}
-				computed := computeEdit(codec, operation, row, &work)
+				computed := computeEdit(codec, operation, row, indexes, &work)
 				spentWork += min(work.Spent, work.Limit)
 				if computed.work <= remainingWork && (work.Spent > work.Limit || row.OmittedBytes > 0) {
 					return spentWork, false
@@ -145,8 +153,8 @@ func advanceRow(row *storedvalue.Value, operation *api.Operation, result *edit) 
 
 // isValid reports whether e, which may be nil, is the result for row. An edit that has exceeded a limit remains one only
 // while it exceeds remainingWork.
-func (e *edit) isValid(row *storedvalue.Value, remainingWork int) bool {
-	return e != nil && e.isFound == row.Found && e.omittedBytes == row.OmittedBytes && bytes.Equal(e.input, row.Data) &&
+func (e *edit) isValid(row *storedvalue.Value, indexes *IndexSet, remainingWork int) bool {
+	return e != nil && e.indexes == indexes && e.isFound == row.Found && e.omittedBytes == row.OmittedBytes && bytes.Equal(e.input, row.Data) &&
 		(e.conflict != conflictWorkLimit || e.work > remainingWork)
 }
 
@@ -155,14 +163,18 @@ var conflictWorkLimit = newConflict(api.ConflictInvalidResult,
 	MaxWork>>20)
 
 // computeEdit stops once work is used up, and the edit then has conflictWorkLimit.
-func computeEdit(codec *storedvalue.Codec, operation *api.Operation, row *storedvalue.Value, work *document.Work) *edit {
-	result := &edit{isFound: row.Found, input: row.Data, omittedBytes: row.OmittedBytes}
+func computeEdit(
+	codec *storedvalue.Codec, operation *api.Operation, row *storedvalue.Value, indexes *IndexSet, work *document.Work,
+) *edit {
+	result := &edit{isFound: row.Found, input: row.Data, omittedBytes: row.OmittedBytes, indexes: indexes}
 	err := result.applyOperation(codec, operation, work)
 	result.work = work.Spent
 	if failure, ok := errors.AsType[*document.Failure](err); ok {
 		result.conflict = newConflict(failure.Reason, "%s", failure.Cause)
 	} else if errors.Is(err, document.ErrWorkLimit) {
 		result.conflict = conflictWorkLimit
+	} else if result.rejection != nil {
+		result.conflict = newConflict(api.ConflictInvalidResult, "%v", result.rejection)
 	} else if err != nil {
 		// Front ends reject these, but the leader does not trust a router.
 		result.conflict = newConflict(api.ConflictInvalidResult, "the patch or an IF condition is malformed")
@@ -179,7 +191,7 @@ var (
 	}
 )
 
-// applyOperation sets output and timeConditions.
+// applyOperation sets output, timeConditions and the changes of the indexes.
 func (e *edit) applyOperation(codec *storedvalue.Codec, operation *api.Operation, work *document.Work) error {
 	operandBytes := operation.CountConditionBytes()
 	if operation.Kind == api.OpPatch {
@@ -189,32 +201,72 @@ func (e *edit) applyOperation(codec *storedvalue.Codec, operation *api.Operation
 	if err != nil || e.omittedBytes > 0 {
 		return document.ErrWorkLimit
 	}
-	if operation.Kind == api.OpAdd {
+	changesIndexes := e.indexes != nil && operation.WritesKey()
+	if !changesIndexes && !operation.ReadsDocument() {
 		return nil // Its edit only has the whole row read.
 	}
-	if !e.isFound {
-		return errAbsent
+	var newDocument document.Value
+	if changesIndexes {
+		if newDocument, err = e.findNewDocument(codec, operation, work); err != nil || e.rejection != nil {
+			return err
+		}
 	}
-	oldText, decodeErr := codec.Decode(e.input)
-	oldDocument, err := document.Parse(oldText)
-	if bytes.HasPrefix(oldText, []byte("\ufeff")) {
-		return errByteOrderMark
+	oldDocument, oldText, err := e.parseInput(codec)
+	if operation.Kind == api.OpPut && changesIndexes { // Its rejection precedes its conditions.
+		if err := e.computeChanges(operation.Key, oldDocument, newDocument, work); err != nil || e.rejection != nil {
+			return err
+		}
+		changesIndexes = false
+	}
+	if operation.ReadsDocument() {
+		if err != nil {
+			return err
+		}
+		if err := e.checkFields(operation.FieldConditions, oldDocument, work); err != nil {
+			return err
+		}
+	}
+	if operation.Kind == api.OpPatch {
+		if newDocument, err = e.applyPatch(codec, operation, oldText, work); err != nil {
+			return err
+		}
+	}
+	if changesIndexes {
+		return e.computeChanges(operation.Key, oldDocument, newDocument, work)
+	}
+	return nil
+}
+
+// parseInput returns the row before the operation, or why it is no document.
+func (e *edit) parseInput(codec *storedvalue.Codec) (_ document.Value, text []byte, _ error) {
+	if !e.isFound {
+		return nil, nil, errAbsent
+	}
+	text, decodeErr := codec.Decode(e.input)
+	parsed, err := document.Parse(text)
+	if bytes.HasPrefix(text, []byte("\ufeff")) {
+		return nil, nil, errByteOrderMark
 	}
 	if decodeErr != nil || err != nil {
-		return errNotJSON
+		return nil, nil, errNotJSON
 	}
-	if err := e.checkFields(operation.FieldConditions, oldDocument, work); err != nil || operation.Kind != api.OpPatch {
-		return err
-	}
+	return parsed, text, nil
+}
+
+// applyPatch sets output, and returns the new row.
+func (e *edit) applyPatch(
+	codec *storedvalue.Codec, operation *api.Operation, oldText []byte, work *document.Work,
+) (document.Value, error) {
 	patch, err := document.ParsePatch(operation.Value)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	newText, err := patch.Apply(oldText, work)
-	if err == nil {
-		e.output = codec.EncodeLike(operation.Table, newText, e.input)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	e.output = codec.EncodeLike(operation.Table, newText, e.input)
+	return bytes.TrimSpace(newText), nil
 }
 
 func (e *edit) checkFields(conditions []api.FieldCondition, row document.Value, work *document.Work) error {

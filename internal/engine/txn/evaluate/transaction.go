@@ -10,7 +10,8 @@
 //  1. Plan finds the distinct keys, says which part of each row is needed, and lays out the entry's writes.
 //  2. The caller reads each Key that has NeedsValue set.
 //  3. If the transaction HasDocuments, ComputeEdits does the work that grows with the size of the rows. Any goroutine
-//     may call it early. The last call must succeed, on the rows that the next step reads.
+//     may call it early. The last call must succeed, on the rows that the next step reads. If a table has unique
+//     indexes, the caller then makes the reads of AppendOwnerReads, and calls SetOwners.
 //  4. Evaluate, or EvaluateExpiry, completes the entry, in a time that depends only on the number of operations.
 package evaluate
 
@@ -21,6 +22,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/document"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 // Key describes the key of one operation. The caller sets Hash and Table, and Plan the fields up to NeedsValue.
@@ -44,6 +46,10 @@ type Key struct {
 	readPart   api.RowPart
 	// hasDocument says that some operation on this key has readsDocument.
 	hasDocument bool
+	// isExpiring says that the row is read whole, whatever its size.
+	isExpiring bool
+	// indexes is nil unless the transaction writes the key, and its table has indexes.
+	indexes *IndexSet
 	// NeedsValue says that the caller has yet to read Value, with the options of GetReadOptions.
 	NeedsValue bool
 	// Value is the row before the transaction.
@@ -54,7 +60,7 @@ type Key struct {
 
 // GetReadOptions returns the options that omit what no operation needs of the row.
 func (k *Key) GetReadOptions() storedvalue.ReadOptions {
-	if k.hasDocument {
+	if k.hasDocument && !k.isExpiring {
 		return storedvalue.ReadOptions{MaxValueBytes: maxPrefetchedDocumentBytes}
 	}
 	return storedvalue.ReadOptions{VersionOnly: k.readPart < api.RowCounter, CounterOnly: k.readPart < api.RowValue}
@@ -69,6 +75,8 @@ type Environment struct {
 	Catalog *logentry.Catalog
 	// Refresher is nil if the keys already have the rows to use.
 	Refresher Refresher
+	// RefreshOwner is nil too, or returns the current row of a unique entry that the caller has read.
+	RefreshOwner func(read storage.RowRead) storedvalue.Value
 }
 
 // Refresher replaces rows that have changed since the caller read them.
@@ -156,11 +164,17 @@ func (t *Transaction) getWrite(offset int) *logentry.Write {
 // Evaluate sets the entry's Writes and Results, or returns the conflict of the first operation that fails. It also
 // returns the number of TTLs that it has computed. A repeated call replaces the result of the earlier one.
 func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict *logentry.Conflict) {
+	var indexed indexWrites
 	if !t.isStatic {
+		t.entry.Writes = t.entry.ListRowWrites()
 		t.entry.Results = t.entry.Results[:0]
 		work := document.Work{Limit: MaxWork}
 		for i := range t.operations {
-			if conflict := t.evaluateOperation(environment, i, &work); conflict != nil {
+			conflict := t.evaluateOperation(environment, i, &work)
+			if result := t.keys[i].edit; conflict == nil && result != nil && len(result.changes) > 0 {
+				conflict = indexed.addEdit(environment, result)
+			}
+			if conflict != nil {
 				conflict.Operation = i + 1
 				return ttlCount, conflict
 			}
@@ -173,6 +187,7 @@ func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict
 		if conflict := t.checkWrittenBytes(); conflict != nil {
 			return ttlCount, conflict
 		}
+		t.entry.Writes = append(t.entry.Writes, indexed.writes...)
 	}
 	t.markReplacedCounters(environment.Catalog)
 	return ttlCount, nil
@@ -204,7 +219,7 @@ func (t *Transaction) readRow(environment *Environment, offset int) storedvalue.
 		// The transaction has no index yet, and no client knows its version. So a later IFVERSION on this key fails.
 		return NewValue(t.getWrite(offset), api.Position{Epoch: environment.Epoch})
 	}
-	if environment.Refresher != nil && int(first.firstUse) == offset && operation.ReadsKey() {
+	if environment.Refresher != nil && int(first.firstUse) == offset && (operation.ReadsKey() || first.readsDocument) {
 		environment.Refresher.RefreshKey(operation, first)
 	}
 	return first.Value

@@ -1,0 +1,19 @@
+package engine
+
+import (
+	"github.com/tervola/quorate/internal/engine/txn"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// maxBuildDebt pauses the build of an index before its writes make the leader slow the clients down.
+const maxBuildDebt = 0.4
+
+func (l *leader) newIndexBuilder() *txn.IndexBuilder {
+	e := l.engine
+	builder := txn.NewIndexBuilder(l.sequencer, e.config.Options.IndexBuildRows)
+	builder.IsBusy = func() bool { return l.measureDebt() > maxBuildDebt }
+	builder.FailIndex = func(command *metadata.FailIndex) {
+		e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: e.view.State.Epoch, FailIndex: command})
+	}
+	return builder
+}

@@ -1,0 +1,218 @@
+package evaluate
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/document"
+	"github.com/tervola/quorate/internal/codec/index"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// A write to an indexed table has an edit, whose changes are the difference between the entries of the old row and those of
+// the new one. It does not know whether an index is ready. The old row may then be one that the index rejects, and a unique
+// entry of it may be absent or belong to another row. So the owner of every unique entry that changes is read, like a key.
+
+// fieldsPerWorkUnit lookups in a row take about as long as one unit of document.Work for each of its bytes.
+const fieldsPerWorkUnit = 8
+
+// IndexSet holds the indexes of one table. It is immutable, and an edit is valid only for the IndexSet that it has used.
+type IndexSet struct {
+	Definitions []*index.Definition
+	// DictionaryCount is the table's. A value that could not be decompressed may be valid under a later set.
+	DictionaryCount int
+}
+
+// indexChange adds or removes one entry.
+type indexChange struct {
+	index.Entry
+	definition *index.Definition
+	isRemoval  bool
+}
+
+// SetIndexes makes the transaction maintain the indexes that getIndexes returns for each table, which may be nil. Call it
+// after Plan, and again whenever they may have changed. mayHaveRead says that the caller has begun to read the keys.
+func (t *Transaction) SetIndexes(getIndexes func(api.TableID) *IndexSet, mayHaveRead bool) {
+	for i := range t.keys {
+		key, first := &t.keys[i], t.getFirstKey(i)
+		if key == first && key.writeCount != 0 {
+			key.indexes = getIndexes(key.Table)
+		}
+		if first.indexes == nil {
+			continue
+		}
+		if key == first && mayHaveRead && !key.readsDocument {
+			key.Value = storedvalue.Value{Found: true, OmittedBytes: 1} // ComputeEdits has it read like a large row.
+		} else if key == first && !mayHaveRead {
+			key.NeedsValue = true
+		}
+		key.readsDocument, first.hasDocument, t.hasDocuments, t.isStatic = true, true, true, false
+	}
+}
+
+// computeChanges sets e.changes, or e.rejection. Each document is nil if its row is absent or no JSON.
+func (e *edit) computeChanges(key []byte, oldDocument, newDocument document.Value, work *document.Work) error {
+	var oldArray, newArray [4]index.Entry
+	for _, definition := range e.indexes.Definitions {
+		if err := work.Spend((len(oldDocument) + len(newDocument)) * len(definition.Fields) / fieldsPerWorkUnit); err != nil {
+			return err
+		}
+		removed, added := oldArray[:0], newArray[:0]
+		if oldDocument != nil {
+			removed, _ = definition.AppendEntries(removed, key, oldDocument) // A rejected row has none.
+		}
+		if newDocument != nil {
+			if added, e.rejection = definition.AppendEntries(added, key, newDocument); e.rejection != nil {
+				return nil
+			}
+		}
+		if err := work.Spend(e.appendDifference(definition, removed, added)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendDifference takes two sorted lists, and returns their size.
+func (e *edit) appendDifference(definition *index.Definition, removed, added []index.Entry) (byteCount int) {
+	for len(removed)+len(added) > 0 {
+		order := len(added) - len(removed)
+		if len(removed) > 0 && len(added) > 0 {
+			order = bytes.Compare(removed[0].Key, added[0].Key)
+		}
+		change := indexChange{definition: definition, isRemoval: order < 0}
+		if order <= 0 {
+			change.Entry, removed = removed[0], removed[1:]
+		}
+		if order >= 0 {
+			change.Entry, added = added[0], added[1:]
+		}
+		if byteCount += change.GetSize(); order != 0 {
+			e.changes = append(e.changes, change)
+			e.needsOwners = e.needsOwners || change.IsUnique()
+		}
+	}
+	return byteCount
+}
+
+// findNewDocument returns the row that operation leaves, unless it is a patch, or sets e.rejection.
+func (e *edit) findNewDocument(codec *storedvalue.Codec, operation *api.Operation, work *document.Work) (document.Value, error) {
+	switch operation.Kind {
+	case api.OpAdd:
+		sum, _ := addToCounter(operation, &storedvalue.Value{Found: e.isFound, Data: e.input}) // Evaluate reports a conflict.
+		return strconv.AppendInt(nil, sum, 10), nil
+	case api.OpPut:
+		if err := work.Spend(rowWorkFactor * storedvalue.GetSize(operation.Value)); err != nil {
+			return nil, err
+		}
+		text, _ := codec.Decode(operation.Value) // The sequencer refuses a value whose dictionary it lacks.
+		value, err := document.Parse(text)
+		if err != nil {
+			e.rejection = fmt.Errorf("the table has an index, but the value is not JSON: %w", err)
+		}
+		return value, nil
+	default:
+		return nil, nil
+	}
+}
+
+// FindRejectedPut follows a complete ComputeEdits. It returns the error for a put that no state of the table would accept.
+func (t *Transaction) FindRejectedPut() *api.Error {
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		operation, result := &t.operations[i], t.keys[i].edit
+		if operation.Kind == api.OpPut && result != nil && result.rejection != nil && result.indexes == t.getFirstKey(i).indexes {
+			return api.Errorf(api.CodeErr, "cannot put key %.128q in table %q: %v", operation.Key, operation.Table, result.rejection)
+		}
+	}
+	return nil
+}
+
+// AppendOwnerReads follows ComputeEdits, and appends the reads of the unique entries whose owners are unknown.
+func (t *Transaction) AppendOwnerReads(reads []storage.RowRead, options storedvalue.ReadOptions) []storage.RowRead {
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		if result := t.keys[i].edit; result != nil && result.needsOwners {
+			for _, change := range result.changes {
+				if change.IsUnique() {
+					reads = append(reads, storage.RowRead{Table: change.definition.Table, Key: change.Key, Options: options})
+				}
+			}
+		}
+	}
+	return reads
+}
+
+// SetOwners takes the results of AppendOwnerReads from the front of reads, and returns the remainder.
+func (t *Transaction) SetOwners(reads []storage.RowRead) []storage.RowRead {
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		if key := &t.keys[i]; key.edit != nil && key.edit.needsOwners {
+			key.edit = new(*key.edit) // A copy of the transaction may share it.
+			count := 0
+			for _, change := range key.edit.changes {
+				if change.IsUnique() {
+					count++
+				}
+			}
+			key.edit.owners, key.edit.needsOwners, reads = reads[:count], false, reads[count:]
+		}
+	}
+	return reads
+}
+
+// indexWrites collects the index changes of one evaluation.
+type indexWrites struct {
+	writes    []logentry.Write
+	byteCount int
+	// offsets covers the first mappedCount writes. The changes of one edit have distinct keys, so most evaluations need none.
+	offsets     map[indexKey]int
+	mappedCount int
+}
+
+type indexKey struct {
+	table api.TableID
+	key   string
+}
+
+// addEdit adds the changes of result, or returns why they fail. It names no other row.
+func (w *indexWrites) addEdit(environment *Environment, result *edit) *logentry.Conflict {
+	for ; w.mappedCount < len(w.writes); w.mappedCount++ {
+		if w.offsets == nil {
+			w.offsets = map[indexKey]int{}
+		}
+		w.offsets[indexKey{w.writes[w.mappedCount].Table, string(w.writes[w.mappedCount].Key)}] = w.mappedCount
+	}
+	owners := result.owners
+	for _, change := range result.changes {
+		write := logentry.Write{Table: change.definition.Table, IsIndexEntry: true, Key: change.Key, Delete: change.isRemoval}
+		if !change.isRemoval {
+			write.Value = change.Value
+		}
+		offset, isWritten := w.offsets[indexKey{write.Table, string(write.Key)}]
+		if change.IsUnique() {
+			owner := owners[0]
+			if owners = owners[1:]; isWritten {
+				owner.Value = NewValue(&w.writes[offset], api.Position{})
+			} else if environment.RefreshOwner != nil {
+				owner.Value = environment.RefreshOwner(owner)
+			}
+			if isOfOtherRow := owner.Value.Found && !bytes.Equal(owner.Value.Data, change.Value); isOfOtherRow && change.isRemoval {
+				continue
+			} else if isOfOtherRow {
+				return newConflict(api.ConflictDuplicate, "another row has the same value in the unique index %q", change.definition.Name)
+			}
+		}
+		if isWritten {
+			w.writes[offset] = write
+		} else {
+			w.writes = append(w.writes, write)
+		}
+		if w.byteCount += change.GetSize(); w.byteCount > api.MaxIndexChangeBytes {
+			return newConflict(api.ConflictInvalidResult,
+				"the transaction's changes of indexes exceed the limit of %d bytes; split it", api.MaxIndexChangeBytes)
+		}
+	}
+	return nil
+}

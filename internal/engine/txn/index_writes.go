@@ -1,0 +1,101 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/index"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/txn/evaluate"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// The changes of a table's indexes are part of a write's edits (edits.go), and of its entry. A unique entry's key is known
+// only after its edit, so each stage that computes edits then reads those keys. The overlay corrects them like any row.
+
+// addIndexes completes the catalog after its tables. It keeps the sets of previous, which may be nil, that are unchanged.
+func (c *catalog) addIndexes(previous *catalog) {
+	for i := range c.state.Tables {
+		if definition := &c.state.Tables[i]; definition.Index != nil {
+			parent := c.byID[definition.Index.Parent]
+			if parent.indexes == nil {
+				parent.indexes = &evaluate.IndexSet{DictionaryCount: len(parent.Dictionaries)}
+				c.indexSets[parent.ID] = parent.indexes
+			}
+			parent.indexes.Definitions = append(parent.indexes.Definitions, index.NewDefinition(definition))
+		}
+	}
+	isSame := func(left, right *index.Definition) bool { return left.Table == right.Table }
+	for id, set := range c.indexSets {
+		if previous == nil {
+			return
+		}
+		if earlier := previous.indexSets[id]; earlier != nil && earlier.DictionaryCount == set.DictionaryCount &&
+			slices.EqualFunc(earlier.Definitions, set.Definitions, isSame) {
+			c.indexSets[id], c.byID[id].indexes = earlier, earlier
+		}
+	}
+}
+
+// setIndexes makes the write r maintain the indexes of c. mayHaveRead is as in evaluate.Transaction.SetIndexes.
+func (r *prefetchedRequest) setIndexes(c *catalog, mayHaveRead bool) {
+	if len(c.indexSets) > 0 || r.transaction.HasDocuments() {
+		r.transaction.SetIndexes(func(table api.TableID) *evaluate.IndexSet { return c.indexSets[table] }, mayHaveRead)
+	}
+}
+
+// readOwners reads the unique entries that the edits of requests change, in one batch. It returns storage.ErrNotInMemory,
+// having set none, if options has MemoryOnly and memory lacks one.
+func readOwners(store storage.Store, options storedvalue.ReadOptions, requests ...*prefetchedRequest) error {
+	var reads []storage.RowRead
+	for _, r := range requests {
+		reads = r.transaction.AppendOwnerReads(reads, options)
+	}
+	if len(reads) == 0 {
+		return nil
+	}
+	if err := store.GetRows(reads); err != nil {
+		return err
+	}
+	for _, r := range requests {
+		reads = r.transaction.SetOwners(reads)
+	}
+	return nil
+}
+
+// completeOwners reports whether the overlay and the store's memory have the unique entries that the last edits of r have
+// added. r must then be evaluated at once. A worker repeats a read that fails, and reports the error.
+func (s *Sequencer) completeOwners(r *prefetchedRequest) (isComplete bool) {
+	options := storedvalue.ReadOptions{MemoryOnly: true, Spilled: s.getStoredIndex() > s.appliedIndex}
+	reads := r.transaction.AppendOwnerReads(nil, options)
+	s.editWork += len(reads) * workPerOperation
+	for i := range reads {
+		read := &reads[i]
+		if s.overlay.find(s.seed.hashKey(read.Table, read.Key), read.Table, read.Key, nil) != nil {
+			continue
+		}
+		var err error
+		if read.Value, err = s.store.Get(read.Table, read.Key, options); err != nil {
+			return false
+		}
+	}
+	r.transaction.SetOwners(reads)
+	return true
+}
+
+// refreshOwner is evaluate.Environment.RefreshOwner.
+func (s *Sequencer) refreshOwner(read storage.RowRead) storedvalue.Value {
+	key := evaluate.Key{Hash: s.seed.hashKey(read.Table, read.Key), Table: read.Table, Value: read.Value}
+	s.readKey(&key, read.Key)
+	return key.Value
+}
+
+// linkIndexWrites follows an evaluation, which has appended the changes of indexes to the entry of pending.
+func (s *Sequencer) linkIndexWrites(pending *pendingWrite) {
+	writes := pending.entry.Writes[len(pending.links):]
+	pending.links = slices.Grow(pending.links, len(writes))
+	for i := range writes {
+		pending.links = append(pending.links, keyLink{hash: s.seed.hashKey(writes[i].Table, writes[i].Key)})
+	}
+	s.editWork += len(writes) * workPerOperation
+}

@@ -1,0 +1,103 @@
+package admin
+
+import (
+	"errors"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/index"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+var errMissingIndexTable = errors.New("table is required")
+
+func (c *call) createIndex(definition api.IndexDefinition) (api.CatalogChange, error) {
+	if err := c.requireIndexAdmin(definition.Table, definition); err != nil {
+		return api.CatalogChange{}, err
+	}
+	if err := index.ValidateFields(definition.Fields); err != nil {
+		return api.CatalogChange{}, err
+	}
+	return c.commitCommand(definition.Name, metadata.Command{CreateIndex: &metadata.IndexCommand{
+		Table: definition.Table, Index: metadata.Index{Name: definition.Name, Fields: definition.Fields, IsUnique: definition.Unique},
+	}})
+}
+
+func (c *call) dropIndex(name api.IndexName) (api.CatalogChange, error) {
+	if err := c.requireIndexAdmin(name.Table, name); err != nil {
+		return api.CatalogChange{}, err
+	}
+	return c.commitCommand(name.Name, metadata.Command{
+		DropIndex: &metadata.IndexCommand{Table: name.Table, Index: metadata.Index{Name: name.Name}},
+	})
+}
+
+func (c *call) requireIndexAdmin(table string, auditDetail any) error {
+	if table == "" {
+		return errMissingIndexTable
+	}
+	return c.requireAdmin(table, auditDetail)
+}
+
+// listIndexes omits the tables that the user may not read, because a failure names a key.
+func (c *call) listIndexes(filter api.IndexName) ([]api.IndexStatus, error) {
+	state, statuses := c.GetState(), []api.IndexStatus{}
+	if filter.Table != "" {
+		if err := auth.Authorize(state, c.user, auth.Read, filter.Table); err != nil {
+			return nil, err
+		}
+		if state.FindTable(filter.Table) == nil {
+			return nil, metadata.NewUnknownError("table", filter.Table)
+		}
+	}
+	isSelected := func(name, selected string) bool { return selected == "" || name == selected }
+	for _, parent := range state.ListClientTables() {
+		if !isSelected(parent.Name, filter.Table) || auth.Authorize(state, c.user, auth.Read, parent.Name) != nil {
+			continue
+		}
+		for _, table := range state.ListIndexes(parent.ID) {
+			if !isSelected(table.Index.Name, filter.Name) {
+				continue
+			}
+			status, err := c.describeBuild(parent.Name, &table)
+			if err != nil {
+				return nil, err
+			}
+			statuses = append(statuses, status)
+		}
+		for _, failed := range parent.FailedIndexes {
+			if isSelected(failed.Name, filter.Name) {
+				statuses = append(statuses, api.IndexStatus{
+					IndexDefinition: describeIndex(parent.Name, &failed.Index), State: api.IndexFailed, Error: failed.Cause,
+				})
+			}
+		}
+	}
+	return statuses, nil
+}
+
+func describeIndex(parentName string, definition *metadata.Index) api.IndexDefinition {
+	return api.IndexDefinition{Table: parentName, Name: definition.Name, Fields: definition.Fields, Unique: definition.IsUnique}
+}
+
+// describeBuild says ready only once the leader serves queries, which follows the commit of the build's last write.
+func (c *call) describeBuild(parentName string, table *metadata.Table) (api.IndexStatus, error) {
+	status := api.IndexStatus{IndexDefinition: describeIndex(parentName, table.Index), State: api.IndexBuilding}
+	response, err := c.Execute(c.ctx, &api.Request{Kind: api.KindGet, Table: []byte(table.Name), Key: index.ProgressKey})
+	if failure, isReply := errors.AsType[*api.Error](err); isReply && failure.Code == api.CodeErr {
+		return status, nil // The leader already knows that the build has failed, or that the index is dropped.
+	}
+	progress := index.DecodeProgress(response.Value)
+	status.ScannedRows, status.ProgressPercent = progress.RowCount, int(progress.Percent)
+	if err != nil || !progress.IsReady {
+		return status, err
+	}
+	_, err = c.Execute(c.ctx, &api.Request{
+		Kind: api.KindQuery, Table: []byte(parentName), Key: index.ProgressKey, End: index.ProgressKey, Limit: 1,
+		Query: &api.Query{Index: table.Index.Name, IsCount: true},
+	})
+	if api.GetErrorReason(err) != api.ErrorIndexNotReady {
+		status.State = api.IndexReady
+	}
+	return status, nil
+}
