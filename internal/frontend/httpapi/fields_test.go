@@ -52,6 +52,14 @@ func listFieldValues(t *testing.T, schemas map[string]schema, field schema) fiel
 		return fieldValues{[2]string{`{"a": null}`, `[]`}, []string{`1`, `null`, `"{}"`, `[{"op": "add"}]`}}
 	case name == "Fields":
 		values = fieldValues{[2]string{`["/a"]`, `["/a", ""]`}, []string{`"/a"`, `[null]`, `["a"]`}}
+	case name == "IndexedValue":
+		return fieldValues{[2]string{`null`, `"a"`}, []string{`[]`, `{}`, `1e99999`, `"\ud800"`}}
+	case name == "IndexedValues":
+		return fieldValues{[2]string{`[null, 1]`, `[]`}, []string{`1`, `null`, `[[]]`, `[1e99999]`}}
+	case name == "QueryCursor":
+		values = fieldValues{[2]string{`"IA"`, `"MA"`}, []string{`""`, `"!"`, `"AA"`, `1`}}
+	case name == "SumPointer":
+		values = fieldValues{[2]string{`"/a"`, `""`}, []string{`"a"`, `1`}}
 	case name == "FieldConditions":
 		const format = `[{"pointer": "/a", "comparison": %s}]`
 		values.valid = [2]string{fmt.Sprintf(format, `"eq", "value": null`), fmt.Sprintf(format, `"eq", "now": true`)}
@@ -152,8 +160,8 @@ func TestEveryFieldReachesTheBackend(t *testing.T) {
 		if field != "id" {
 			recorded.ID = api.RequestID{} // It may be random.
 		}
-		recorded.Snapshot = nil // Its address would be printed.
-		received <- fmt.Sprintf("%+v %+v", recorded, request.Snapshot)
+		recorded.Snapshot, recorded.Query = nil, nil // Their addresses would be printed.
+		received <- fmt.Sprintf("%+v %+v %+v", recorded, request.Snapshot, request.Query)
 		response := respservertest.EchoKey(request)
 		response.Value = []byte("{}") // With fields, the row must hold JSON.
 		return response
@@ -170,8 +178,8 @@ func TestEveryFieldReachesTheBackend(t *testing.T) {
 			return <-received
 		}
 		for name, values := range shape.fields {
-			if name == "as_json" || name == "fields" {
-				continue // They change only the reply: see TestValueMayBeADocument.
+			if name == "as_json" || name == "fields" || name == "sum" {
+				continue // They change only the reply: see TestValueMayBeADocument, and TestQuery in tests/protocol.
 			}
 			field = name
 			first := recordRequest(name, values.valid[0])

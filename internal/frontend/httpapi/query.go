@@ -58,7 +58,7 @@ func runQuery(e *exchange, message *queryRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if response.Next = index.EncodeCursor(response.Next); !message.Count {
+	if response.Next = index.EncodeCursor(response.Next); !query.IsCount {
 		return newRangeReply(&response, message.AsJSON || message.Fields != nil), nil
 	}
 	sum, err := service.SumRows(query.SumPointer, response.Rows)

@@ -2,6 +2,7 @@ package service
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/document"
@@ -11,9 +12,8 @@ import (
 // CompleteQuery applies bounds and the default limit to a QUERY, whose other fields a protocol has set.
 func CompleteQuery(request *api.Request, bounds *index.Bounds, hasLimit bool) error {
 	query := request.Query
+	query.IsCount = query.IsCount || query.SumPointer != nil
 	switch {
-	case query.SumPointer != nil && !query.IsCount:
-		return errors.New("SUM needs COUNT")
 	case query.IsCount && request.Fields != nil:
 		return errors.New("COUNT returns no rows, so it does not allow FIELDS")
 	case hasLimit:
@@ -23,7 +23,7 @@ func CompleteQuery(request *api.Request, bounds *index.Bounds, hasLimit bool) er
 		request.Limit = api.DefaultPageLimit
 	}
 	if _, err := document.ParsePointer(string(query.SumPointer)); err != nil {
-		return err
+		return fmt.Errorf("SUM: %w", err)
 	}
 	return bounds.ApplyTo(request)
 }

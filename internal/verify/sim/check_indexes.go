@@ -59,8 +59,7 @@ func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 		}))
 		delete(stored, string(index.ProgressKey))
 		err = errors.Join(err, snapshot.Scan(definition.Parent, func(key []byte, value storedvalue.Value) error {
-			text, _ := plainCodec.Decode(value.Data)
-			entries, rejection := deriveEntries(definition, string(key), string(text))
+			entries, rejection := deriveEntries(definition, string(key), decodeValue(value.Data))
 			isPassed := progress.IsReady || bytes.Compare(key, progress.NextKey) < 0
 			if isPassed && rejection != nil {
 				fail("rejects the row %s at %v: %v", key, value.Version, rejection)
@@ -85,7 +84,7 @@ func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 }
 
 func findIndexDefinition(name string) *metadata.Index {
-	return metadata.FindElement(indexDefinitions, func(definition *metadata.Index) bool { return definition.Name == name })
+	return metadata.FindElement(slices.Concat(indexDefinitions, patchedIndexDefinitions), func(definition *metadata.Index) bool { return definition.Name == name })
 }
 
 // listRows returns the rows of table at rank.
@@ -129,9 +128,8 @@ func listPage(c *call, rows map[string]row) (page []api.Row) {
 // matchesPage reports whether the response of c is the page of rows.
 func matchesPage(c *call, rows map[string]row) bool {
 	return slices.EqualFunc(listPage(c, rows), c.Response.Rows, func(expected, actual api.Row) bool {
-		text, _ := plainCodec.Decode(actual.Value)
 		return c.Request.Query.IsCount ||
-			(bytes.Equal(expected.Key, actual.Key) && bytes.Equal(expected.Value, text) && expected.Version == actual.Version)
+			(bytes.Equal(expected.Key, actual.Key) && string(expected.Value) == decodeValue(actual.Value) && expected.Version == actual.Version)
 	})
 }
 
@@ -153,8 +151,7 @@ func (o *serialOrder) checkQuery(c *call) {
 		o.fail(CheckerSerializability, "%v exceeds its limit, or is in doubt although the table was never fenced", c)
 	}
 	for _, current := range c.Response.Rows {
-		text, _ := plainCodec.Decode(current.Value)
-		returned[string(current.Key)] = row{string(text), current.Version}
+		returned[string(current.Key)] = row{decodeValue(current.Value), current.Version}
 	}
 	excusedKeys := o.listExcusedKeys(c, returned)
 	explains := func(rank int) bool {
@@ -210,7 +207,7 @@ func (o *oracle) listWrittenKeys(table string) (keys []tableKey) {
 
 // findIndexConflict returns the index that has caused the conflict of c, or nil.
 func findIndexConflict(c *call) *metadata.Index {
-	return metadata.FindElement(indexDefinitions, func(definition *metadata.Index) bool {
+	return metadata.FindElement(slices.Concat(indexDefinitions, patchedIndexDefinitions), func(definition *metadata.Index) bool {
 		return strings.Contains(c.Response.Error.Message, fmt.Sprintf("index %q", definition.Name))
 	})
 }

@@ -130,8 +130,8 @@ func (w *workload) learnFromResponse(c *call) {
 				w.versions[getOperationKey(&request.Operations[i])] = response.Receipt.Position
 			}
 		}
-	case request.Kind == api.KindQuery:
-		w.indexes.learnNextPage(c)
+	case w.indexes != nil && (request.Kind == api.KindQuery || request.Kind == api.KindSnapshot):
+		w.indexes.learnFromRead(c)
 	case request.Kind == api.KindGet:
 		w.versions[tableKey{string(request.Table), string(request.Key)}] = response.Version
 	case request.Kind == api.KindOutcome && response.Outcome == api.OutcomePending && response.Version.Index != 0:

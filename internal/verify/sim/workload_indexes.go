@@ -22,9 +22,19 @@ var indexDefinitions = []metadata.Index{
 	{Name: "unique_tags", Fields: []string{"/group", "/tags/*"}, IsUnique: true},
 }
 
+// patchedIndexDefinitions replace them in a seed with the rows and the patches of documents.go. The last rejects an object.
+var patchedIndexDefinitions = []metadata.Index{
+	{Name: "s_n", Fields: []string{"/s", "/n"}},
+	{Name: "s", Fields: []string{"/s"}},
+	{Name: "unique_n", Fields: []string{"/n"}, IsUnique: true},
+	{Name: "unique_s", Fields: []string{"/s"}, IsUnique: true},
+	{Name: "whole", Fields: []string{""}},
+}
+
 // indexWorkload makes the clients put documents and send queries, while an operator creates and drops indexes.
 type indexWorkload struct {
 	*workload
+	definitions []metadata.Index
 	// valueCount is the number of values of a field, and so decides how often they are duplicates.
 	valueCount int
 	// invalidProbability is the share of the values that an index may reject.
@@ -32,6 +42,7 @@ type indexWorkload struct {
 	maxChangeInterval  time.Duration
 	// nextPages holds the queries that continue earlier ones.
 	nextPages []api.Request
+	snapshots []api.SnapshotID
 }
 
 // startIndexWorkload precedes the first request.
@@ -39,6 +50,9 @@ func (w *workload) startIndexWorkload() {
 	w.indexes = &indexWorkload{
 		workload: w, valueCount: drawElement(w.random, 2, 4, 16), invalidProbability: drawElement(w.random, 0, 0, 0.05),
 		maxChangeInterval: drawElement(w.random, 300*time.Millisecond, 2*time.Second, 10*time.Second),
+	}
+	if w.indexes.definitions = indexDefinitions; w.documentProbability > 0 {
+		w.indexes.definitions = patchedIndexDefinitions
 	}
 	w.keyCount = drawElement(w.random, w.keyCount, 8, 24)
 	w.schedule(w.random.drawLogDuration(time.Millisecond, 2*time.Second), w.indexes.changeIndexes)
@@ -50,7 +64,7 @@ func (w *indexWorkload) changeIndexes() {
 		return
 	}
 	for range 1 + w.random.IntN(3) {
-		command := &metadata.IndexCommand{Table: string(w.drawTableName()), Index: drawElement(w.random, indexDefinitions...)}
+		command := &metadata.IndexCommand{Table: string(w.drawTableName()), Index: drawElement(w.random, w.definitions...)}
 		if w.state.FindIndex(w.state.FindTable(command.Table).ID, command.Index.Name) == nil {
 			w.propose(metadata.Command{CreateIndex: command}, nil)
 		} else if w.random.drawBool(0.5) {
@@ -67,9 +81,9 @@ func (w *indexWorkload) drawFieldValue() string { return fmt.Sprint(w.random.Int
 func (w *indexWorkload) drawValue() []byte {
 	serial := w.takeUniqueValue()
 	switch {
-	case w.random.drawBool(w.invalidProbability):
+	case w.documentProbability == 0 && w.random.drawBool(w.invalidProbability):
 		return fmt.Appendf(nil, drawElement(w.random, "0%s", `{"group":{"serial":%s}}`, `{"tags":%s}`), serial)
-	case w.random.drawBool(0.15):
+	case w.documentProbability > 0 || w.random.drawBool(0.15):
 		return serial
 	}
 	text := fmt.Appendf(nil, `{"serial":%s,"padding":"%s"`, serial, strings.Repeat("0", drawElement(w.random, 0, 0, 4*w.paddingBytes)))
@@ -89,8 +103,11 @@ func (w *indexWorkload) drawQuery() api.Request {
 	if count := len(w.nextPages); count > 0 && w.random.drawBool(0.3) {
 		return w.nextPages[count-1]
 	}
+	if w.random.drawBool(0.05) {
+		return api.Request{Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: api.DefaultSnapshotTTL}}
+	}
 	table := drawElement(w.random, w.state.ListClientTables()...)
-	definition := drawElement(w.random, indexDefinitions...)
+	definition := drawElement(w.random, w.definitions...)
 	if tables := w.state.ListIndexes(table.ID); len(tables) > 0 {
 		definition = *drawElement(w.random, tables...).Index
 	}
@@ -99,14 +116,24 @@ func (w *indexWorkload) drawQuery() api.Request {
 		Query: &api.Query{Index: definition.Name, IsCount: w.random.drawBool(0.15)},
 	}
 	value := []byte(w.drawFieldValue())
+	if w.documentProbability > 0 {
+		value = fmt.Appendf(nil, "%q", drawElement(w.random, documentStatuses...))
+	}
 	bounds := drawElement(w.random, index.Bounds{}, index.Bounds{}, index.Bounds{Equal: [][]byte{value}},
 		index.Bounds{Equal: [][]byte{[]byte("null")}}, index.Bounds{Greater: value}, index.Bounds{LessOrEqual: value})
 	w.checkError("encode bounds", bounds.ApplyTo(&request))
+	if len(w.snapshots) > 0 && w.random.drawBool(0.2) {
+		request.Consistency, request.Snapshot = api.AtSnapshot, &api.SnapshotRequest{ID: drawRecent(w.random, w.snapshots)}
+		return request
+	}
 	return w.addConsistency(request)
 }
 
-func (w *indexWorkload) learnNextPage(c *call) {
-	if next := c.Request; len(c.Response.Next) > 0 {
+// learnFromRead takes a query or a snapshot that has succeeded.
+func (w *indexWorkload) learnFromRead(c *call) {
+	if next := c.Request; next.Kind == api.KindSnapshot {
+		w.snapshots = append(w.snapshots, c.Response.GetSnapshotID())
+	} else if len(c.Response.Next) > 0 {
 		if next.Reverse {
 			next.End = c.Response.Next
 		} else {
