@@ -179,7 +179,7 @@ func TestEveryFieldReachesTheBackend(t *testing.T) {
 		}
 		for name, values := range shape.fields {
 			if name == "as_json" || name == "fields" || name == "sum" {
-				continue // They change only the reply: see TestValueMayBeADocument, and TestQuery in tests/protocol.
+				continue // They change only the reply: see TestValueMayBeADocument, and tests/indexes.
 			}
 			field = name
 			first := recordRequest(name, values.valid[0])
