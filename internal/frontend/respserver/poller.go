@@ -222,7 +222,8 @@ func (p *poller) startWorkers(readable []*connection) []*connection {
 	p.workerCount.Store(1)
 	for ; len(readable) > workerShare; readable = readable[workerShare:] {
 		p.workerCount.Add(1)
-		go p.runWorker(readable[:workerShare])
+		share := readable[:workerShare]
+		p.server.goroutines.startTask(func() { p.runWorker(share) })
 	}
 	return readable
 }

@@ -42,6 +42,7 @@ type Server struct {
 	registry    *registry
 	poller      *poller
 	inputQueues inputQueues
+	goroutines  goroutinePool
 	// pooledBufferCount counts the read buffers of pooledBufferBytes that are in use.
 	pooledBufferCount atomic.Int64
 	pausedCount       atomic.Int64
@@ -57,6 +58,7 @@ func New(clientService *service.Service, config Config) *Server {
 	s := &Server{
 		config: config, service: clientService, startTime: time.Now(),
 		registry: newRegistry(), inputQueues: newInputQueues(),
+		goroutines: goroutinePool{tasks: make(chan func()), stopped: clientService.GetShutdownContext().Done()},
 	}
 	s.poller = newPoller(s)
 	clientService.AddReadRevoker(s.revokeReads)
@@ -69,7 +71,7 @@ func (s *Server) FlushReplies() {
 		s.pollerPaused = false
 		s.poller.resumeWorker(s.service.GetBackend().GetNextBatchTime())
 	}
-	s.flushList.flushAll()
+	s.flushList.flushAll(&s.goroutines)
 }
 
 // CountConnections returns the number of open connections.
