@@ -80,7 +80,8 @@ type connection struct {
 	hasHungUp bool
 	// readsBeforePolling is the number of small reads after which the connection enters the poller.
 	readsBeforePolling int
-	// isIdentified says that accepted is charged to a user.
+	// owner is that of accepted, whose memory a command then need not touch. isIdentified says that it has a user.
+	owner        fairshare.Owner
 	isIdentified bool
 	// hasReplyTimeout says that the client's library gives up on a reply after a few seconds.
 	hasReplyTimeout bool
@@ -103,6 +104,7 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 	c := &connection{server: server, service: server.service, accepted: accepted, connectionMode: newConnectionMode()}
 	c.activity.openedAt = server.service.ReadClock()
 	c.admission = c.service.NewAdmission(accepted)
+	c.owner = accepted.GetOwner()
 	c.pipeline.shrunk.L = &c.pipeline.mutex
 	c.stream = &c.socket
 	c.session.Output = c

@@ -130,7 +130,7 @@ func (d *dispatcher) startCommand(login *loginCheck, specification *commandSpeci
 	if login.err != nil && specification.isAdmin {
 		login.access, login.err = c.service.GetAdminAccess(c.identity)
 	}
-	login.access.Address = c.accepted.GetOwner().Address
+	login.access.Address = c.owner.Address
 	if login.err == nil {
 		err := d.identifyConnection()
 		if specification.usesData {

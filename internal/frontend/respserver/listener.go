@@ -60,11 +60,11 @@ func (r *registry) removeConnection(c *connection) {
 // identifyConnection does nothing while the user stays the same. After an error the connection closes.
 func (d *dispatcher) identifyConnection() error {
 	c := d.connection
-	if c.isIdentified && c.accepted.GetOwner().User == c.identity.Name {
+	if c.isIdentified && c.owner.User == c.identity.Name {
 		return nil
 	}
 	err := c.service.IdentifyConnection(c.accepted, c.identity.Name)
-	c.isIdentified = err == nil
+	c.owner, c.isIdentified = c.accepted.GetOwner(), err == nil
 	if err != nil {
 		d.closeConnection()
 	}

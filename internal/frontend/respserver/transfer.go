@@ -210,7 +210,7 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 	}
 	if err == nil && !c.needsAuthentication() {
 		err = s.service.IdentifyConnection(accepted, identity.Name)
-		c.isIdentified = true
+		c.owner, c.isIdentified = accepted.GetOwner(), true
 	}
 	if err != nil || !s.registry.addConnection(c) {
 		c.closeSocket()
