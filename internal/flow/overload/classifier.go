@@ -1,8 +1,14 @@
 package overload
 
+import "time"
+
 // A read with at least minBatchCount requests is a pipeline that was sent at once. Fewer also accumulate from an
 // open loop while the server is busy.
 const minBatchCount = 32
+
+// Unread input that grows minLateArrivalCount times after maxBatchDuration is no batch, whatever its size. One late
+// arrival may be the end of a batch, which a stalled server has noticed late.
+const maxBatchDuration, minLateArrivalCount = 100 * time.Millisecond, 2
 
 // Classifier tells whether one connection is an open loop. The zero value is a closed loop.
 //
@@ -18,6 +24,7 @@ type Classifier struct {
 	// These describe the requests since the socket was last empty.
 	requestCount, maxPendingCount int32
 	wasDelayed                    bool
+	lateArrivalCount              int32
 }
 
 // NewClassifier returns the Classifier of a new connection.
@@ -28,10 +35,22 @@ func (c *Controller) NewClassifier() Classifier {
 	return Classifier{isSuspect: c.IsCongested()}
 }
 
+// ObserveArrival follows the arrival of more input on a connection that has been readable for delay.
+func (c *Classifier) ObserveArrival(delay time.Duration) {
+	if delay > maxBatchDuration {
+		c.lateArrivalCount++
+	}
+}
+
+func (c *Classifier) exceedsDepth(pendingCount int32) bool {
+	return pendingCount > max(c.depth+c.depth/4, 1)
+}
+
 // ObserveRequest follows a request, with which pendingCount are unanswered.
 func (c *Classifier) ObserveRequest(pendingCount int32) {
 	c.requestCount = min(c.requestCount+1, minBatchCount)
-	c.IsOpenLoop = c.IsOpenLoop || (c.isSuspect && pendingCount > 1)
+	c.IsOpenLoop = c.IsOpenLoop || (c.isSuspect && pendingCount > 1) ||
+		(c.lateArrivalCount >= minLateArrivalCount && c.exceedsDepth(pendingCount))
 	c.maxPendingCount = max(c.maxPendingCount, pendingCount)
 }
 
@@ -39,13 +58,16 @@ func (c *Classifier) ObserveRequest(pendingCount int32) {
 // empty, and isDrained that it is empty now.
 func (c *Classifier) ObserveRead(wasDelayed, isDrained bool) {
 	c.wasDelayed = c.wasDelayed || wasDelayed
+	if isDrained {
+		c.lateArrivalCount = 0
+	}
 	if !isDrained || c.requestCount == 0 {
 		return
 	}
 	switch {
 	case c.depth == 0 || c.wasDelayed || c.requestCount >= minBatchCount:
 		c.depth = max(c.depth, c.maxPendingCount, c.requestCount)
-	case c.maxPendingCount > c.depth+c.depth/4:
+	case c.exceedsDepth(c.maxPendingCount):
 		c.IsOpenLoop = true
 	}
 	c.requestCount = 0

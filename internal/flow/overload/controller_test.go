@@ -283,6 +283,28 @@ func TestClassifier(t *testing.T) {
 	}
 }
 
+func TestLateInputIsABatchOnlyIfItArrivedAtOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		depth         int32
+		arrivalDelays []time.Duration
+		isOpenLoop    bool
+	}{
+		"a batch in segments":         {1, []time.Duration{ms, 2 * ms, 3 * ms}, false},
+		"a batch during a stall":      {1, []time.Duration{time.Second}, false},
+		"a pipeline that is refilled": {100, []time.Duration{200 * ms, 400 * ms}, false},
+		"requests without replies":    {1, []time.Duration{200 * ms, 400 * ms}, true},
+	} {
+		c := Classifier{depth: test.depth}
+		for _, delay := range test.arrivalDelays {
+			c.ObserveArrival(delay)
+		}
+		for index := range int32(100) {
+			c.ObserveRequest(index + 1)
+		}
+		assert.Equal(t, test.isOpenLoop, c.IsOpenLoop, name)
+	}
+}
+
 func TestDebtShrinksTheWindowAndRefusesNoClosedLoop(t *testing.T) {
 	q := newQueueModel()
 	q.isClosedLoop = true

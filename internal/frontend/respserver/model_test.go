@@ -54,7 +54,7 @@ func (b *queueBackend) answerCalls(count int) {
 // serverModel drives a Server on a mock clock, in front of a FIFO cluster.
 type serverModel struct {
 	*Server
-	t       *testing.T
+	t       testing.TB
 	loop    *hosttest.Host
 	cluster *queueBackend
 	// onSubmit, unless it is nil, follows each submission that finds the service's inbox empty.
@@ -67,7 +67,7 @@ type modelClient struct {
 	sentAt  host.Time
 }
 
-func newServerModel(t *testing.T) *serverModel {
+func newServerModel(t testing.TB) *serverModel {
 	m := &serverModel{t: t, loop: hosttest.New(), cluster: new(queueBackend)}
 	config := service.Config{Host: m.loop, Post: func(call func()) { call() }, PostAndRun: func(call func()) {
 		call()
@@ -85,14 +85,13 @@ func newServerModel(t *testing.T) *serverModel {
 
 func (m *serverModel) connect(user string) *modelClient {
 	client := &modelClient{}
-	// The connection stays charged to the anonymous user, since it has no listener.
 	accepted := &clientlistener.Conn{Context: context.Background()}
 	client.connection = &connection{
 		server: m.Server, service: m.service, accepted: accepted, stream: &client.replies, isIdentified: true,
 		admission: m.service.NewAdmission(accepted), connectionMode: newConnectionMode(),
 	}
 	client.outputHold.Pool = &m.service.Output.Pool
-	client.identity = auth.Identity{Name: user}
+	client.identity, client.owner.User = auth.Identity{Name: user}, user
 	return client
 }
 

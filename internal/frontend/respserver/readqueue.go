@@ -20,9 +20,10 @@ type readQueue struct {
 
 func (q *readQueue) isEmpty() bool { return len(q.active) == 0 }
 
-// pushConnection does nothing if c is in the queue already.
+// pushConnection follows each arrival of input. A connection that is in the queue already keeps its position.
 func (q *readQueue) pushConnection(c *connection, now host.Time) {
 	if c.readableAt != 0 {
+		c.admission.ObserveArrival(now - c.readableAt)
 		return
 	}
 	c.readableAt = now
