@@ -145,7 +145,8 @@ func (l *leader) findReplicatedIndex() uint64 {
 }
 
 // forwardMirroredWrites passes the writes of a batch that s has accepted to the mirror. A router is a client, so it can
-// name neither another user nor an index above its receipts.
+// name no index above its receipts, and no user that it does not serve. Package linkserver checks the users of a shared
+// gateway.
 func (l *leader) forwardMirroredWrites(now host.Time, s *stream, batch *forward.RequestBatch) {
 	writes := batch.MirroredWrites
 	batch.MirroredWrites = nil
@@ -154,7 +155,7 @@ func (l *leader) forwardMirroredWrites(now host.Time, s *stream, batch *forward.
 			l.engine.host.CountEvent("malformed_message")
 			return
 		}
-		if batch.Stream.Router != 0 {
+		if batch.Stream.Router != 0 && batch.Stream.Run != metadata.SharedRouterRun {
 			writes[i].User = s.user
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// Config holds the settings of each part of a Node. NewNode sets RESP.Links.
+// Config holds the settings of each part of a Node. NewNode sets Links.Propose and RESP.Links.
 type Config struct {
 	Service service.Config
 	Backend nodebackend.Config
@@ -38,6 +38,7 @@ type Node struct {
 func NewNode(config Config) *Node {
 	n := new(Node)
 	n.Service, n.Backend = nodebackend.New(config.Service, config.Backend)
+	config.Links.Propose = config.Service.Propose
 	n.Links = linkserver.New(n.Service, n.Backend, config.Links)
 	config.RESP.Links = n.Links
 	n.RESP = respserver.New(n.Service, config.RESP)

@@ -109,8 +109,6 @@ type Session struct {
 	HasInputEnded atomic.Bool
 	// HeldCount belongs to the front end's loop, and counts the calls that it has yet to submit.
 	HeldCount int
-	// Attachment belongs to a router, and names the gateway of the last call.
-	Attachment any
 	// first is the oldest incomplete call. The list from first to last includes later completed calls.
 	first, last *Call
 	// number is api.Request.Session; 0 until the first call is sent.

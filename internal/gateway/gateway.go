@@ -90,8 +90,10 @@ type Options struct {
 	LargeReadBytes int
 	// MinReplyByteLimit is the reply size up to which a read is never deferred. Default 16 KiB.
 	MinReplyByteLimit int
-	// MaxRetainedBytes replaces DefaultMaxRetainedBytes, unless Config.Memory is set.
+	// MaxRetainedBytes replaces DefaultMaxRetainedBytes.
 	MaxRetainedBytes int
+	// IdleProbeInterval paces the probes of a gateway that has no call and no pending report. Default 250 ms.
+	IdleProbeInterval time.Duration
 }
 
 // Store is the part of the node's storage.Store that a Gateway uses.
@@ -116,8 +118,9 @@ type Config struct {
 	OnContactGap func()
 	// GetContact replaces the gateway's own contact in a router, which must notice a gap before any login.
 	GetContact func() api.Position
-	// Memory, if set, replaces Options.MaxBytes with a budget that several gateways share.
-	Memory *Memory
+	// GetCredential is set in a router, which may report a lost write only as its user. It returns the
+	// api.Request.Credential of a login of user, or 0 if there is none.
+	GetCredential func(user string) uint64
 	// DecodeValue returns the value of a stored form. It is nil if no value is compressed.
 	DecodeValue func(stored []byte) ([]byte, *api.Error)
 	// GetArrivalTime returns when the message in Receive reached this process. The default is Host.Now.
@@ -166,7 +169,7 @@ type Gateway struct {
 	credits *overload.Credits
 
 	// memory holds the incompleteCount calls that were admitted and have not completed.
-	memory          *Memory
+	memory          *memory
 	incompleteCount int
 	queues          sendQueues
 	local           localReads
@@ -207,6 +210,7 @@ func New(config Config) *Gateway {
 		MaxBytes:          cmp.Or(config.Options.MaxBytes, 256<<20),
 		WindowBytes:       cmp.Or(config.Options.WindowBytes, 16<<20),
 		LargeWindowBytes:  cmp.Or(config.Options.LargeWindowBytes, 8<<20),
+		IdleProbeInterval: cmp.Or(config.Options.IdleProbeInterval, idleProbeInterval),
 		MinReplyByteLimit: cmp.Or(config.Options.MinReplyByteLimit, 16<<10),
 	}
 	options.LargeReadBytes = cmp.Or(config.Options.LargeReadBytes, options.LargeWindowBytes)
@@ -214,10 +218,8 @@ func New(config Config) *Gateway {
 	g.workRates = pacing.NewUserRates(workWeightPerSecond, workBurst)
 	g.scopeTexts = scopeTexts{recent: map[string]bool{}, reused: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
-	ownMemory := NewMemory(options.MaxBytes)
-	ownMemory.retained.Limit = cmp.Or(config.Options.MaxRetainedBytes, DefaultMaxRetainedBytes)
-	ownMemory.abridged.Limit = ownMemory.retained.Limit
-	g.memory = cmp.Or(config.Memory, ownMemory)
+	g.memory = newMemory(options.MaxBytes, cmp.Or(config.Options.MaxRetainedBytes, DefaultMaxRetainedBytes))
+	g.report.getCredential = config.GetCredential
 	g.decodeValue = config.DecodeValue
 	g.getContact = config.GetContact
 	if g.getContact == nil {
@@ -308,7 +310,7 @@ func (g *Gateway) Advance() host.Time {
 			deadline = min(deadline, g.reopenAt)
 		}
 	} else if g.view.State != nil {
-		g.maintainStream(now, idleProbeInterval)
+		g.maintainStream(now, g.getIdleProbeInterval())
 	}
 	if !g.HasCalls() {
 		deadline = g.getIdleDeadline(now)

@@ -9,21 +9,20 @@ import (
 // the largest transactions.
 const headroomDivisor = 16
 
-// Memory bounds the incomplete calls. Large ones get only half of it, so they cannot exclude small ones.
-type Memory struct {
+// memory bounds the incomplete calls. Large ones get only half of it, so they cannot exclude small ones.
+type memory struct {
 	all, large fairshare.Budget
 	// retained and abridged bound the retainedWrites, apart from the calls.
 	retained, abridged fairshare.Budget
 }
 
-// NewMemory returns a budget of maxBytes.
-func NewMemory(maxBytes int) *Memory {
-	return &Memory{
+func newMemory(maxBytes, maxRetainedBytes int) *memory {
+	return &memory{
 		all:   fairshare.Budget{Limit: maxBytes, HeadroomDivisor: headroomDivisor},
 		large: fairshare.Budget{Limit: maxBytes / 2, HeadroomDivisor: headroomDivisor},
 
-		retained: fairshare.Budget{Limit: DefaultMaxRetainedBytes, HeadroomDivisor: headroomDivisor},
-		abridged: fairshare.Budget{Limit: DefaultMaxRetainedBytes, HeadroomDivisor: headroomDivisor},
+		retained: fairshare.Budget{Limit: maxRetainedBytes, HeadroomDivisor: headroomDivisor},
+		abridged: fairshare.Budget{Limit: maxRetainedBytes, HeadroomDivisor: headroomDivisor},
 	}
 }
 

@@ -49,7 +49,8 @@ func (g *Gateway) startOrderCheck(now host.Time) {
 			if call.isWrite() && call.firstSentAt != 0 {
 				request := &call.Request
 				query := api.Request{
-					Kind: api.KindOutcome, ID: request.ID, User: request.User, Fingerprint: request.Fingerprint,
+					Kind: api.KindOutcome, ID: request.ID, User: request.User, Credential: request.Credential,
+					Fingerprint: request.Fingerprint,
 					// The answer is then an error, and not "not found", if the ID may have been forgotten.
 					Since: request.Contact,
 				}

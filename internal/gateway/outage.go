@@ -12,7 +12,8 @@ const leaderSilenceTimeout = time.Second
 
 // LeaderHealth is what a gateway knows about its leader's ability to serve.
 type LeaderHealth struct {
-	// IsSilent says that no leader has replied for leaderSilenceTimeout.
+	// IsSilent says that no leader has replied for leaderSilenceTimeout, plus what Options.IdleProbeInterval adds to its
+	// default.
 	IsSilent bool
 	// IsServing and WriteOutage are from the last reply. A leader that is not serving answers no read either.
 	IsServing   bool
@@ -21,7 +22,7 @@ type LeaderHealth struct {
 
 func (g *Gateway) getLeaderHealth(now host.Time) LeaderHealth {
 	health := g.leaderHealth
-	health.IsSilent = now-g.repliedAt > leaderSilenceTimeout
+	health.IsSilent = now-g.repliedAt > leaderSilenceTimeout+(g.options.IdleProbeInterval-idleProbeInterval)
 	return health
 }
 

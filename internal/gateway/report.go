@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -21,7 +23,12 @@ const (
 // report stores the retained writes of an ended epoch in its lost-write table, with one transaction at a time. It
 // starts while the fence stands, so the gateway need not outlive an operator's decision. Its puts are idempotent, and
 // its last row is sent only after all others have committed.
+//
+// A router is a client, so it stores each user's rows under a login of that user, and the last row, which only it may
+// write, under none. A write whose user has no login any more counts as omitted.
 type report struct {
+	// getCredential is Config.GetCredential.
+	getCredential func(user string) uint64
 	// isReviewDue says that the state may await a report. It is set until that of the last epoch has ended.
 	isReviewDue bool
 	// router is forward.StreamID.Router, as the leader knows it.
@@ -30,6 +37,9 @@ type report struct {
 	epoch      uint64
 	rows       []api.Operation
 	hasLastRow bool
+	// user is that of all rows in a router, and lastIndex is then the highest index of that user's converted writes.
+	user      string
+	lastIndex uint64
 	// endedEpoch is the last epoch whose report has ended.
 	endedEpoch uint64
 	isSending  bool
@@ -76,19 +86,29 @@ func (g *Gateway) advanceReport(now host.Time) {
 	}
 	reporter := g.findDueReport()
 	if reporter == nil {
-		g.DiscardRetained(g.view.State.Epoch)
+		g.discardRetained(g.view.State.Epoch)
 		r.isReviewDue = false
 		r.rows = nil
 		return
 	}
-	g.DiscardRetained(reporter.Epoch)
+	g.discardRetained(reporter.Epoch)
 	if r.epoch != reporter.Epoch {
 		r.epoch = reporter.Epoch
 		r.rows = nil
 		r.hasLastRow = false
+		r.lastIndex = 0
+		if r.getCredential != nil {
+			g.findRetained(r.epoch).sortByUser()
+		}
 	}
 	call := &Call{Done: g.finishReportCall}
 	call.Request.Operations = g.selectReportRows(reporter)
+	if r.getCredential != nil && r.hasLastRow {
+		call.Request.User = reporter.User
+	} else if r.getCredential != nil {
+		// Without a login, the node denies the rows.
+		call.Request.User, call.Request.Credential = r.user, r.getCredential(r.user)
+	}
 	call.Request.Fingerprint = api.ComputeFingerprint(call.Request.Operations)
 	call.Request.Scope = []byte(reportScope)
 	r.isSending = true
@@ -102,10 +122,10 @@ func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
 	table := []byte(metadata.FormatLostWriteTableName(reporter.Epoch))
 	count := 0
 	for r.sentBytes = 0; count < maxReportRowCount && r.sentBytes < min(r.sizer.GetLimit(), maxReportBytes); count++ {
-		for count == len(r.rows) && retained.writes.Len() > 0 {
+		for count == len(r.rows) && retained.writes.Len() > 0 && r.mayAppend(retained.writes.Front().User) {
 			g.appendReportRows(retained)
 		}
-		if count == len(r.rows) && r.hasLastRow {
+		if count == len(r.rows) && (r.hasLastRow || (count > 0 && r.getCredential != nil)) {
 			break
 		}
 		if count == len(r.rows) {
@@ -119,9 +139,27 @@ func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
 	return r.rows[:count:count]
 }
 
+// mayAppend reports whether rows of user may share a transaction with r.rows.
+func (r *report) mayAppend(user string) bool {
+	return r.getCredential == nil || len(r.rows) == 0 || user == r.user
+}
+
+// sortByUser lets a router report many writes in each transaction.
+func (r *retainedWrites) sortByUser() {
+	writes := slices.SortedStableFunc(r.writes.Iter(), func(a, b retainedWrite) int { return cmp.Compare(a.User, b.User) })
+	for i, write := range writes {
+		r.writes.Set(i, write)
+	}
+}
+
 // appendReportRows converts the first retained write. It decompresses the values, which may outlive their dictionary.
 func (g *Gateway) appendReportRows(retained *retainedWrites) {
 	write := retained.popWrite()
+	if r := &g.report; write.User != r.user {
+		r.user, r.lastIndex = write.User, write.Index
+	} else {
+		r.lastIndex = max(r.lastIndex, write.Index)
+	}
 	if write.Record == nil {
 		g.report.rows = append(g.report.rows, lostwrite.NewReceiptRow(write.Index, write.User))
 		return
@@ -147,6 +185,11 @@ func (g *Gateway) finishReportCall(call *Call) {
 	r := &g.report
 	r.isSending = false
 	now := g.host.Now()
+	if err := call.Response.Error; err != nil && err.Code == api.CodeNoAuth && r.getCredential != nil && !r.hasLastRow {
+		g.findRetained(r.epoch).recordOmission(r.lastIndex)
+		r.rows = nil
+		return
+	}
 	if call.Response.Error != nil {
 		g.host.CountEvent("gateway_report_retry")
 		r.sizer.RecordFailure()

@@ -164,8 +164,8 @@ func (g *Gateway) receiveMirror(from api.NodeID, payload []byte) {
 	g.host.Send(from, host.ChannelRequest, forward.EncodeMirror(&message))
 }
 
-// DiscardRetained releases the memory of the writes of the epochs before endEpoch.
-func (g *Gateway) DiscardRetained(endEpoch uint64) {
+// discardRetained releases the memory of the writes of the epochs before endEpoch.
+func (g *Gateway) discardRetained(endEpoch uint64) {
 	g.retained = slices.DeleteFunc(g.retained, func(retained *retainedWrites) bool {
 		for retained.epoch < endEpoch && retained.writes.Len() > 0 {
 			retained.popWrite()
@@ -179,4 +179,9 @@ func (g *Gateway) MayHavePendingReport() bool {
 	return g.report.isReviewDue || slices.ContainsFunc(g.retained, func(retained *retainedWrites) bool {
 		return retained.writes.Len() > 0 || retained.omittedIndex != 0
 	})
+}
+
+// NeedsLogin reports whether a list of lost writes could be incomplete if a router's last login of user ended now.
+func (g *Gateway) NeedsLogin(user string) bool {
+	return g.report.isReviewDue || g.memory.retained.GetUserTotal(user)+g.memory.abridged.GetUserTotal(user) > 0
 }

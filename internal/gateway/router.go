@@ -1,6 +1,6 @@
 package gateway
 
-// A router runs one Gateway for each user, and chooses the connection that carries its stream. This file holds what
+// A router runs one Gateway, and chooses the connection that carries its stream. This file holds what
 // that needs beyond a node's gateway.
 
 // maxLostConnectionCount connections may end under one call before its timeout stops restarting. A call for which a
@@ -47,7 +47,7 @@ func (g *Gateway) IsStreamSilent() bool {
 // HasCalls reports whether any call is incomplete.
 func (g *Gateway) HasCalls() bool { return g.incompleteCount > 0 }
 
-// ReleaseSession reports whether session may continue on another Gateway, which has no order with this one. It may not
+// ReleaseSession reports whether session may continue in another router, which has no order with this one. It may not
 // while the leader can still sequence one of its calls, even one that has been answered with UNKNOWN.
 func (g *Gateway) ReleaseSession(session *Session) bool {
 	if session.first != nil || session.unknownStreamNumber > g.confirmedStreamNumber {

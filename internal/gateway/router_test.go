@@ -26,21 +26,6 @@ func TestCallThatLosesEveryConnectionEndsAsUnknown(t *testing.T) {
 	f.requireCode(call, api.CodeUnknown)
 }
 
-func TestGatewaysShareOneMemoryBudget(t *testing.T) {
-	const budgetBytes = 16 << 20
-	config := Config{Memory: NewMemory(budgetBytes)}
-	heavy, light, session := newFixture(t, config), newFixture(t, config), new(Session)
-	for len(heavy.done) == 0 {
-		heavy.submitRequest(session, withUser("heavy", newPut("k", 1000)))
-	}
-	heavyBytes := light.gateway.GetStats().UsedBytes
-	require.Greater(t, heavyBytes, budgetBytes/2)
-	light.submitRequest(new(Session), withUser("light", newPut("k", 500<<10)))
-	require.Empty(t, light.done)
-	require.Greater(t, heavy.gateway.GetStats().UsedBytes, heavyBytes)
-	require.LessOrEqual(t, heavy.gateway.GetStats().UsedBytes, budgetBytes)
-}
-
 func TestDrainEndsAtItsTimeoutAndSendsNoFurtherCall(t *testing.T) {
 	f, session := newFixture(t, Config{}), new(Session)
 	f.submitRequest(session, newPut("k", 1))

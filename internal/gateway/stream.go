@@ -71,11 +71,19 @@ func (s *stream) isOpen() bool { return s.id.Number != 0 }
 
 func (s *stream) getIdleSince() host.Time { return max(s.probedAt, min(s.sentAt, s.receivedAt)) }
 
+// getIdleProbeInterval is short while a reply would release retained writes, or start their report.
+func (g *Gateway) getIdleProbeInterval() time.Duration {
+	if g.MayHavePendingReport() {
+		return idleProbeInterval
+	}
+	return g.options.IdleProbeInterval
+}
+
 // getIdleDeadline returns when a gateway without calls must next probe the leader.
 func (g *Gateway) getIdleDeadline(now host.Time) host.Time {
 	switch {
 	case g.stream.isOpen():
-		return g.stream.getIdleSince() + idleProbeInterval
+		return g.stream.getIdleSince() + g.getIdleProbeInterval()
 	case g.reopenAt > now:
 		// No call waits for a stream, and a node that does not lead yet would reset every new stream.
 		return g.reopenAt + probeInterval

@@ -207,6 +207,8 @@ func (s *State) applyCommand(c *Command) error {
 		return s.alterUser(c.AlterUser, c.PasswordChange)
 	case c.ResetPassword != nil:
 		return s.resetPassword(c.ResetPassword)
+	case c.SetTokenKey != "":
+		return s.setTokenKey(c.SetTokenKey)
 	case c.DropUser != "":
 		return s.dropUser(c.DropUser)
 	case c.AddMember != nil:

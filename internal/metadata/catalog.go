@@ -17,7 +17,6 @@ import (
 const (
 	maxTableCount = 1024
 	maxScopeCount = 256
-	maxUserCount  = 256
 	maxRightCount = 128
 )
 

@@ -54,6 +54,9 @@ type Command struct {
 	// PasswordHash. It takes effect once, so an old image of that disk cannot undo a later change.
 	ResetPassword *User `json:",omitempty"`
 
+	// SetTokenKey comes from the node that serves the first login of a router. It needs cluster version 5.
+	SetTokenKey string `json:",omitempty"`
+
 	// AddMember uses Name, Group, Role and the addresses.
 	AddMember *Member `json:",omitempty"`
 	// RemoveMember marks the member as Leaving. It is deleted from State.Members shortly afterwards.

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -15,12 +16,19 @@ import (
 
 const lostWriteTablePrefix = api.InternalTablePrefix + "lost-"
 
-// GatewayID identifies a node's gateway in one process, or one user's gateway in one router. Router and Run are as in
-// forward.StreamID, and Node is api.NoNode for a router.
+// GatewayID identifies a node's gateway in one process, or a router's. Router and Run are as in forward.StreamID, and
+// Node is api.NoNode for a router.
 type GatewayID struct {
 	Node        api.NodeID
 	Router, Run uint64
 }
+
+// SharedRouterRun is the Run of a router's gateway that serves all of its users. A router of release 0.4.0 has a gateway
+// for each user instead, with Run 0.
+const SharedRouterRun = math.MaxUint64
+
+// IsSingleUser reports whether all writes of the gateway are those of Gateway.User.
+func (id GatewayID) IsSingleUser() bool { return id.Router != 0 && id.Run != SharedRouterRun }
 
 // OtherGateways stands for the routers of one user beyond the leader's limit, or for those of all users if
 // Gateway.User is empty. It never reports.
@@ -30,7 +38,7 @@ var OtherGateways = GatewayID{Node: api.NoNode}
 type Gateway struct {
 	Epoch uint64
 	GatewayID
-	// NodeName is empty for a router, and User for a node.
+	// NodeName is empty for a router, and User for a node. A router counts toward the share of User.
 	NodeName string `json:",omitempty"`
 	User     string `json:",omitempty"`
 }

@@ -83,10 +83,20 @@ func IsOwnReport(request *api.Request) bool {
 	return bytes.HasPrefix(table, []byte(lostWriteTablePrefix)) && !slices.ContainsFunc(request.Operations, isForeign)
 }
 
-// IsRouterReport is IsOwnReport for a table that awaits one of the user's routers.
+// IsRouterReport is IsOwnReport for a table that awaits a router that may serve the user. Package linkserver checks
+// that it is the sender.
 func (s *State) IsRouterReport(request *api.Request) bool {
 	return IsOwnReport(request) && slices.ContainsFunc(s.ListReporters(), func(g Gateway) bool {
-		isOfUser := g.Router != 0 && g.User == request.User
+		isOfUser := g.Router != 0 && (g.User == request.User || !g.IsSingleUser())
 		return isOfUser && FormatLostWriteTableName(g.Epoch) == string(request.Operations[0].Table)
 	})
+}
+
+// maxLastRowBytes bounds the value that ends a report.
+const maxLastRowBytes = 16
+
+// IsLastRow reports whether operations have only the row that ends g's report.
+func (g *Gateway) IsLastRow(operations []api.Operation) bool {
+	return len(operations) == 1 && bytes.Equal(operations[0].Key, g.EncodeReportKey()) &&
+		len(operations[0].Value) <= maxLastRowBytes
 }

@@ -98,11 +98,6 @@ func (s *State) FindScope(name string) *NamedScope {
 	return FindElement(s.Scopes, func(n *NamedScope) bool { return strings.EqualFold(n.Name, name) })
 }
 
-// FindUser returns the user called name, or nil.
-func (s *State) FindUser(name string) *User {
-	return FindElement(s.Users, func(u *User) bool { return u.Name == name })
-}
-
 // GetNodeName returns the name of node. A slot without a member appears as "#7".
 func (s *State) GetNodeName(node api.NodeID) string {
 	if member := s.GetMember(node); member != nil {

@@ -57,7 +57,10 @@ type State struct {
 	LastDictionary uint32
 	// Scopes includes the built-in scopes.
 	Scopes []NamedScope
-	Users  []User
+	// Users is ascending in Name once a user has been created at cluster version 5.
+	Users []User
+	// TokenKey is the secret of the routers' login tokens, or empty. It stays on the members: see OmitTokenKey.
+	TokenKey string `json:",omitempty"`
 	// CatalogChangeCount counts the operators' changes to Tables, Scopes and Users, from cluster version 4 on.
 	CatalogChangeCount uint64 `json:",omitempty"`
 	// PasswordResets identifies each Command.ResetPassword that has taken effect.

@@ -4,11 +4,50 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
+	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
-const maxPasswordHashBytes = 512
+const (
+	maxPasswordHashBytes = 512
+	// MaxUserCount applies from cluster version 5 on. Release 0.4.0 refuses the users beyond maxVersion4UserCount.
+	MaxUserCount, maxVersion4UserCount = 4096, 256
+)
+
+// FindUser returns nil if no user is called name. Every request calls it, so it tries a binary search first. That fails
+// for an unknown name, and may fail among the at most maxVersion4UserCount users of a state that is not sorted.
+func (s *State) FindUser(name string) *User {
+	if i := sort.Search(len(s.Users), func(i int) bool { return s.Users[i].Name >= name }); i < len(s.Users) &&
+		s.Users[i].Name == name {
+		return &s.Users[i]
+	}
+	return FindElement(s.Users, func(u *User) bool { return u.Name == name })
+}
+
+// SortUsers makes FindUser fast. s must not have been published.
+func (s *State) SortUsers() {
+	slices.SortFunc(s.Users, func(a, b User) int { return strings.Compare(a.Name, b.Name) })
+}
+
+func (s *State) setTokenKey(key string) error {
+	if s.GetClusterVersion() < api.ClusterVersion5 || s.TokenKey != "" {
+		return fmt.Errorf("the token key is set only once, from cluster version %d on", api.ClusterVersion5)
+	}
+	s.TokenKey = key
+	return nil
+}
+
+// OmitTokenKey returns the state for a backup or an archive. With the key and a password hash, whoever reads those
+// could log in to the running cluster.
+func (s *State) OmitTokenKey() *State {
+	exported := *s
+	exported.TokenKey = ""
+	return &exported
+}
 
 // PasswordChange says what Command.AlterUser does with a user's passwords.
 type PasswordChange uint8
@@ -55,10 +94,17 @@ func (u *User) changePassword(change PasswordChange, hash string) error {
 }
 
 func (s *State) createUser(user *User) error {
-	if err := validateCreation("user", user.Name, s.FindUser(user.Name) != nil, len(s.Users), maxUserCount); err != nil {
+	isVersion5, limit := s.GetClusterVersion() >= api.ClusterVersion5, maxVersion4UserCount
+	if isVersion5 {
+		limit = MaxUserCount
+	}
+	if err := validateCreation("user", user.Name, s.FindUser(user.Name) != nil, len(s.Users), limit); err != nil {
 		return err
 	}
 	s.Users = append(s.Users, User{Name: user.Name})
+	if isVersion5 {
+		s.SortUsers()
+	}
 	return s.alterUser(user, ReplacePasswords)
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/base/dial"
 )
 
-// addressBook holds what all pools know about the nodes. It is safe for concurrent use.
+// addressBook holds what the router knows about the nodes. It is safe for concurrent use.
 type addressBook struct {
 	// seeds are the addresses that the router was given.
 	seeds []string

@@ -46,7 +46,7 @@ func connectMockServer(t *testing.T, p *pool, name string, serve func(net.Listen
 	require.NoError(t, err)
 	n.ctx, n.close = context.WithCancelCause(p.ctx)
 	n.link = n.newLink(connection)
-	n.link.start(bufio.NewReader(n.link.source), p.deliverMessages)
+	n.link.start(bufio.NewReader(n.link.source), n.deliverMessages)
 	n.status.Store(&nodeStatus{
 		Status:     routerlink.Status{NodeName: name, HasContact: true, Contact: api.Position{Epoch: 1}},
 		receivedAt: time.Now().Add(time.Hour), // No stall of the test ages it.
@@ -54,38 +54,25 @@ func connectMockServer(t *testing.T, p *pool, name string, serve func(net.Listen
 	return n
 }
 
-func TestNodeThatOneUserAvoidsKeepsAnotherUsersNode(t *testing.T) {
-	r, err := newRouter(t.Context(), Options{Logger: slog.New(slog.DiscardHandler)}, 100, nil)
-	require.NoError(t, err)
-	t.Cleanup(func() { r.loop.Close() })
-	startOnFirstNode := func(user string, isLagging bool) (s *selector, first *nodeConnection) {
-		s = r.newPool(credentials{user: user}).newSelector()
-		first = connectMockNode(t, s.pool, "a1", isLagging)
-		s.standbys = []*nodeConnection{first, connectMockNode(t, s.pool, "a2", false)}
-		s.replaceFailedNodes()
-		require.Same(t, first, s.active)
-		return s, first
-	}
-	lagging, avoided := startOnFirstNode("batch", true)
-	other, kept := startOnFirstNode("booking", false)
-
+func TestRouterAvoidsANodeThatHasLostARace(t *testing.T) {
+	s := newTestPool(t).newSelector()
+	lagging := connectMockNode(t, s.pool, "a1", true)
+	s.standbys = []*nodeConnection{lagging, connectMockNode(t, s.pool, "a2", false)}
+	s.replaceFailedNodes()
+	require.Same(t, lagging, s.active)
 	require.Eventually(t, func() bool {
-		lagging.leaveLaggingNode()
-		return lagging.active != avoided
+		s.leaveLaggingNode()
+		return s.active != lagging
 	}, 30*time.Second, time.Millisecond)
-	require.NotEqual(t, rankHealthy, lagging.getRank(avoided))
-
-	other.reviewNodes()
-	require.Same(t, kept, other.active)
-	_, _ = startOnFirstNode("later", false) // A new pool does not avoid the node either.
+	require.NotEqual(t, rankHealthy, s.getRank(lagging))
 }
 
-// Logins go to the node of the anonymous pool, and one that is cut off refuses those that it does not know.
+// Logins go to the active node, and one that is cut off refuses those that it does not know.
 func TestNodeThatIsCutOffWinsNoRace(t *testing.T) {
 	r, err := newRouter(t.Context(), Options{Logger: slog.New(slog.DiscardHandler)}, 100, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { r.loop.Close() })
-	s := r.newPool(credentials{}).newSelector()
+	s := r.newPool().newSelector()
 	slow, cutOff := connectMockNode(t, s.pool, "a1", true), connectMockNode(t, s.pool, "a2", false)
 	cutOff.status.Load().HasContact = false
 	s.standbys = []*nodeConnection{slow, cutOff}

@@ -26,7 +26,7 @@ func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *cont
 	n.status.Store(status)
 	r.maxClientDelay.Store(int64(status.MaxClientDelay))
 	r.maxUnstampedWait.Store(int64(status.MaxUnstampedWait))
-	n.pool.userGateway.observeClusterTime(status.UnixMicros, time.Since(status.requestedAt))
+	r.forwarder.observeClusterTime(status.UnixMicros, time.Since(status.requestedAt))
 	isAhead := current.position.Less(status.Contact)
 	// A gap after an earlier contact says nothing about the current one.
 	if isAhead && (!status.HasGap || sent == current) {
@@ -34,7 +34,7 @@ func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *cont
 		current = r.contact.Load()
 	}
 	// Once a user has logged in, only a position can cross a gap, since calls are stamped with it at once.
-	mayCrossGap := sent == current && len(*r.pools.Load()) == 1
+	mayCrossGap := sent == current && len(*r.logins.Load()) == 1
 	if status.SealedContact != nil && (!status.HasGap || mayCrossGap) {
 		r.adoptContact(&contact{current.position, status.SealedContact}, status.HasGap || current.isEmpty())
 	}
@@ -52,26 +52,11 @@ func (r *Router) adoptContact(next *contact, hasGap bool) {
 	r.contact.Store(next)
 }
 
-// observeAccess follows the users.
+// observeAccess follows whether the cluster has users.
 func (r *Router) observeAccess(n *nodeConnection, status *nodeStatus) {
-	p := n.pool
-	if !status.IsAuthorized {
-		r.endLogin(n)
-	}
-	hasChanged := n.isActive() && status.IsAuthorized != r.admitsAnonymous
-	if p == r.anonymous && (hasChanged || r.service.GetState() == nil) {
-		r.admitsAnonymous = status.IsAuthorized
+	if !r.hasStatus || (n.isActive() && status.AdmitsAnonymous != r.admitsAnonymous) {
+		r.admitsAnonymous = status.AdmitsAnonymous
+		r.hasStatus, r.isStateOutdated = true, true
 		r.publishState()
-	}
-}
-
-// endLogin runs on the loop when the login of n has ended. That may be an earlier one than the pool's: a node that is
-// behind accepts a password under its former hash. So a standby is only closed. A revocation reaches the others too.
-func (r *Router) endLogin(n *nodeConnection) {
-	p := n.pool
-	if p != r.anonymous && !n.isActive() && n != p.userGateway.path && n.exchangeCount.Load() == 0 {
-		n.close(errUnneeded)
-	} else {
-		r.revokePool(p)
 	}
 }

@@ -19,8 +19,8 @@ func TestDelayedStatusMovesNoClusterTime(t *testing.T) {
 		r.runOnLoop(func() {
 			requestedAt := time.Now().Add(-delay)
 			status := routerlink.Status{IsAuthorized: true, UnixMicros: requestedAt.Add(clusterOffset).UnixMicro()}
-			r.observeStatus(&nodeConnection{pool: r.anonymous}, &nodeStatus{Status: status, requestedAt: requestedAt}, r.contact.Load())
-			offset = time.Until(r.anonymous.userGateway.clusterTime.GetUpperBound(r.loop.Now()))
+			r.observeStatus(&nodeConnection{pool: r.pool}, &nodeStatus{Status: status, requestedAt: requestedAt}, r.contact.Load())
+			offset = time.Until(r.forwarder.clusterTime.GetUpperBound(r.loop.Now()))
 		})
 		return offset
 	}

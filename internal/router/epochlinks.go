@@ -6,27 +6,27 @@ import (
 	"github.com/tervola/quorate/internal/codec/routerlink"
 )
 
-// sendEpochQuery drops the query while the user gateway has no link to the member. The leader's own round then confirms
+// sendEpochQuery drops the query while the router has no link to the member. The leader's own round then confirms
 // the reads.
-func (l *userGateway) sendEpochQuery(memberID api.NodeID, query []byte) {
-	address := l.state.GetMember(memberID).ClientAddress
-	node, isDialed := l.epochLinks[address]
+func (f *forwarder) sendEpochQuery(memberID api.NodeID, query []byte) {
+	address := f.state.GetMember(memberID).ClientAddress
+	node, isDialed := f.epochLinks[address]
 	if node != nil {
 		node.link.enqueue(routerlink.KindEpochCheck, 0, query)
 		node.link.flush()
 	} else if !isDialed {
-		l.epochLinks[address] = nil
-		go l.holdEpochLink(address)
+		f.epochLinks[address] = nil
+		go f.holdEpochLink(address)
 	}
 }
 
 // holdEpochLink runs on its own goroutine. It allows the next dial standbyStatusInterval after a failure.
-func (l *userGateway) holdEpochLink(address string) {
-	p := l.pool
+func (f *forwarder) holdEpochLink(address string) {
+	p := f.router.pool
 	if node, err := p.connectNode(p.ctx, address); err == nil {
-		p.router.loop.Post(func() { l.epochLinks[address] = node })
+		p.router.loop.Post(func() { f.epochLinks[address] = node })
 		<-node.ctx.Done()
 	}
 	sleep.For(p.ctx, standbyStatusInterval)
-	p.router.loop.Post(func() { delete(l.epochLinks, address) })
+	p.router.loop.Post(func() { delete(f.epochLinks, address) })
 }

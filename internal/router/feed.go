@@ -43,8 +43,8 @@ func newFeed(r *Router) *feed {
 
 // ReadChanges implements service.Commands.
 func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
-	p := f.router.getIdentityPool(service.GetIdentity(ctx))
-	if p == nil {
+	l := f.router.getIdentityLogin(service.GetIdentity(ctx))
+	if l == nil {
 		return api.ChangesPage{}, errRevoked
 	}
 	blockContext, cancel := context.WithTimeout(ctx, request.Block)
@@ -52,7 +52,7 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	defer context.AfterFunc(f.router.server.GetBlockContext(ctx), cancel)() // The consumer gets an empty page.
 	if request.StartsNow || request.Consumer != "" {
 		// Only a node can resolve these to a cursor.
-		page, err := f.fetchInSlot(ctx, p, request)
+		page, err := f.fetchInSlot(ctx, l, request)
 		if err != nil || len(page.Changes) > 0 || blockContext.Err() != nil {
 			return page, err
 		}
@@ -60,14 +60,14 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 		request.StartsNow = false
 		request.Consumer = ""
 	}
-	key := watchKey{p, request.Table}
+	key := watchKey{l, request.Table}
 	var joined *watch
 	if request.Block >= minUnfetchedBlock {
 		joined = f.watches.joinCoveringWatch(key, request.After)
 	}
 	for ; ; joined = nil {
 		if joined == nil {
-			page, err := f.fetchInSlot(ctx, p, request)
+			page, err := f.fetchInSlot(ctx, l, request)
 			if len(page.Changes) > 0 || blockContext.Err() != nil || (err != nil && !cursor.IsBehind(err)) {
 				return page, err
 			}
@@ -90,19 +90,19 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 }
 
 // fetchInSlot ignores request.Block.
-func (f *feed) fetchInSlot(ctx context.Context, p *pool, request api.ChangesRequest) (api.ChangesPage, error) {
-	release, err := p.acquireRelaySlot(ctx, f.fetchQueue)
+func (f *feed) fetchInSlot(ctx context.Context, l *login, request api.ChangesRequest) (api.ChangesPage, error) {
+	release, err := l.acquireRelaySlot(ctx, f.fetchQueue)
 	if err != nil {
 		return api.ChangesPage{}, err
 	}
 	defer release()
 	request.Block = 0
-	return f.fetchPage(ctx, p, request)
+	return f.fetchPage(ctx, l, request)
 }
 
 // fetchPage asks the pool's active node, and then one that can serve the cursor.
-func (f *feed) fetchPage(ctx context.Context, p *pool, request api.ChangesRequest) (api.ChangesPage, error) {
-	page, activeErr := p.relayChanges(ctx, "", request)
+func (f *feed) fetchPage(ctx context.Context, l *login, request api.ChangesRequest) (api.ChangesPage, error) {
+	page, activeErr := l.relayChanges(ctx, "", request)
 	if !cursor.IsTrimmed(activeErr) && !cursor.IsBehind(activeErr) {
 		return page, activeErr
 	}
@@ -114,11 +114,11 @@ func (f *feed) fetchPage(ctx context.Context, p *pool, request api.ChangesReques
 	search.Probe = func(ctx context.Context, address string) error {
 		ctx, turn := fairshare.WithTurn(ctx, f.discardQueue)
 		defer turn.Release()
-		_, err := p.relayChanges(ctx, address, probe)
+		_, err := l.relayChanges(ctx, address, probe)
 		return err
 	}
 	failure, err := search.FetchPage(ctx, &f.fallbackAddress, func(ctx context.Context, address string) (err error) {
-		if page, err = p.relayChanges(ctx, address, request); err != nil {
+		if page, err = l.relayChanges(ctx, address, request); err != nil {
 			fairshare.GetTurn(ctx).Release()
 		}
 		return err
@@ -134,7 +134,7 @@ func (f *feed) fetchPage(ctx context.Context, p *pool, request api.ChangesReques
 }
 
 // relayChanges sends request to the node at address, or to the active one if that is empty.
-func (p *pool) relayChanges(ctx context.Context, address string, request api.ChangesRequest) (api.ChangesPage, error) {
+func (l *login) relayChanges(ctx context.Context, address string, request api.ChangesRequest) (api.ChangesPage, error) {
 	arguments := []string{
 		"CHANGES", request.FormatStart(), "LIMIT", strconv.Itoa(request.Limit),
 		"BLOCK", strconv.FormatInt(request.Block.Milliseconds(), 10),
@@ -147,7 +147,7 @@ func (p *pool) relayChanges(ctx context.Context, address string, request api.Cha
 	}
 	command := relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true}
 	command.nodeAddress = address
-	value, err := p.relayCommand(ctx, &command)
+	value, err := l.relayCommand(ctx, &command)
 	if err != nil {
 		return api.ChangesPage{}, err
 	}

@@ -1,88 +1,167 @@
 package router
 
 import (
-	"math"
+	"crypto/rand"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
-// callBudgetBytes bounds the memory of all users' unanswered calls.
-const callBudgetBytes = 96 << 20
-
-var (
-	errRevoked = api.Errorf(api.CodeNoAuth, "authentication required: the user was dropped, or its password changed")
-
-	errEarlierWritePending = api.Errorf(api.CodeRefused, "a command that this connection sent before its last login "+
-		"may still follow this one; repeat the command later, or on a new connection")
+const (
+	// callBudgetBytes bounds the memory of all users' unanswered calls.
+	callBudgetBytes = 96 << 20
+	// largeReadBytes is gateway.Options.LargeReadBytes. Each router has a window of its own, and all their replies pass
+	// through the leader's loop.
+	largeReadBytes = 1 << 20
+	// idleProbeInterval only keeps the stream open at the leader, because the router's contact comes from the statuses.
+	idleProbeInterval = forward.RouterStreamTimeout / 4
 )
 
-// forwarder implements service.Forwarder with one gateway for each user. It belongs to the loop.
+var errRevoked = api.Errorf(api.CodeNoAuth, "authentication required: the user was dropped, or its password changed")
+
+// forwarder implements service.Forwarder with one gateway for all users, and is its host.Host. It belongs to the loop.
 type forwarder struct {
-	router *Router
-	memory *gateway.Memory
-	// userGateways includes those of revoked users until their calls have completed.
-	userGateways []*userGateway
+	host.Host
+	router  *Router
+	gateway *gateway.Gateway
+	// state is the newest routerlink.Update.State of any link, or nil. So a replica announces a frozen leader's successor.
+	state *metadata.State
+	// clusterTime follows the links' statuses. It timestamps the writes that the gateway retains.
+	clusterTime metadata.ClusterTime
+	// leader is the last dial of the present leader, or nil.
+	leader *leaderDial
+	// localLeader is the name of the last leader that was found to run on this router's machine, or empty.
+	localLeader string
+	// path carries the gateway's stream. It is leader.node, or else the pool's active node, or nil.
+	path *nodeConnection
+	// isMoving says that the stream is draining, and must then be reopened.
+	isMoving bool
+	reads    localReads
+	// epochLinks is by address, and holds nil while a dial has not succeeded. It is empty without parallel_reads.
+	epochLinks map[string]*nodeConnection
+	// resendCount is the part of the gateway's count that the metrics have.
+	resendCount uint64
+}
+
+func newForwarder(r *Router) *forwarder {
+	f := &forwarder{
+		Host: r.loop, router: r, reads: localReads{pending: map[uint64]localRead{}},
+		epochLinks: map[string]*nodeConnection{},
+	}
+	config := gateway.Config{
+		Host: f, SendBatch: f.sendBatch, ReadLocal: f.startLocalRead, GetContact: f.GetContact,
+		GetCredential: r.getSessionID,
+		DecodeValue:   func(stored []byte) ([]byte, *api.Error) { return r.service.DecodeValue(stored) },
+		Options: gateway.Options{
+			MaxBytes: callBudgetBytes, LargeReadBytes: largeReadBytes, IdleProbeInterval: idleProbeInterval,
+		},
+	}
+	_, _ = rand.Read(config.IDKey[:]) // It never fails.
+	f.gateway = gateway.New(config)
+	return f
 }
 
 // Submit implements service.Forwarder.
 func (f *forwarder) Submit(call *gateway.Call) {
-	p, err := f.router.getPool(call.Request.User, call.Request.Credential), errRevoked
-	if p != nil {
-		err = attachSession(call.Session, p.userGateway)
-	}
-	if err != nil {
-		call.Response = api.Response{Kind: call.Request.Kind, Error: err}
+	l := f.router.getLogin(call.Request.User, call.Request.Credential)
+	if l == nil {
+		call.Response = api.Response{Kind: call.Request.Kind, Error: errRevoked}
 		call.Done(call)
 		return
 	}
 	if call.Request.IsRenewal() {
-		p.relayIfLost(call)
+		l.relayIfLost(call)
 	}
-	p.userGateway.gateway.Submit(call)
-}
-
-// attachSession keeps a connection in order when its user changes.
-func attachSession(session *gateway.Session, next *userGateway) *api.Error {
-	previous, _ := session.Attachment.(*userGateway)
-	if previous == nil || previous == next || previous.gateway.ReleaseSession(session) {
-		session.Attachment = next
-		return nil
-	}
-	if previous.isRevoked {
-		// That user can open no stream that would replace the one with the unanswered write.
-		session.Output.(interface{ CloseAfterReplies() }).CloseAfterReplies()
-	}
-	return errEarlierWritePending
+	f.gateway.Submit(call)
 }
 
 // Advance implements service.Forwarder.
 func (f *forwarder) Advance() host.Time {
-	deadline := f.router.loop.Now() + time.Hour
-	f.userGateways = slices.DeleteFunc(f.userGateways, func(l *userGateway) bool {
-		hasEnded := l.isRevoked && !l.gateway.HasCalls()
-		if hasEnded {
-			l.gateway.DiscardRetained(math.MaxUint64)
-			l.pool.close()
-		}
-		return hasEnded
-	})
-	for _, l := range f.userGateways {
-		deadline = min(deadline, l.advance())
+	f.changePath(f.selectPath(f.Now()))
+	f.moveLocalReads()
+	deadline := f.gateway.Advance()
+	if count := f.gateway.GetResendCount(); count > f.resendCount {
+		f.router.metrics.resends.Add(float64(count - f.resendCount))
+		f.resendCount = count
+	}
+	if f.reads.node != nil {
+		f.reads.node.link.flush()
+	}
+	if f.leader != nil && (f.path == nil || f.path != f.leader.node) {
+		deadline = min(deadline, f.Now()+dialInterval) // selectPath dials again.
 	}
 	return deadline
 }
 
-// GetNextBatchTime implements service.Forwarder. The clients' sockets are read for all users at once.
-func (f *forwarder) GetNextBatchTime() (nextAt host.Time) {
-	for _, l := range f.userGateways {
-		nextAt = max(nextAt, l.gateway.GetNextBatchTime())
-	}
-	return nextAt
+// Send implements host.Host for the gateway, whose batches go to sendBatch instead.
+func (f *forwarder) Send(to api.NodeID, _ host.Channel, parts ...[]byte) {
+	f.sendEpochQuery(to, parts[0])
 }
+
+func (f *forwarder) sendBatch(batch *forward.RequestBatch) {
+	if f.path != nil {
+		batch.SharesLeaderMachine = batch.EnforcesRetention && f.leader != nil && f.leader.name == f.localLeader
+		f.path.link.enqueueBatch(batch)
+		f.path.link.flush()
+	}
+}
+
+func (f *forwarder) receiveMessage(from *nodeConnection, received message) {
+	if received.update != nil {
+		f.router.catalog.applyUpdate(from, received.update)
+		return
+	}
+	f.router.publishState() // The reply may need a new dictionary.
+	switch received.Kind {
+	case routerlink.KindBatch, routerlink.KindEpochCheck:
+		f.gateway.Receive(api.NoNode, host.ChannelReply, received.body)
+	case routerlink.KindLocalRead:
+		f.finishLocalRead(received.Tag, received.body)
+	}
+}
+
+// observeClusterTime takes the time that a node has read at most maxAge ago. It ignores 0.
+func (f *forwarder) observeClusterTime(unixMicros int64, maxAge time.Duration) {
+	if unixMicros != 0 {
+		f.clusterTime = f.clusterTime.ClampToInterval(f.Now(), f.WallTime(), unixMicros, unixMicros+maxAge.Microseconds())
+		f.publishView()
+	}
+}
+
+func (f *forwarder) publishView() {
+	if f.state != nil {
+		f.gateway.SetView(metadata.View{State: f.state, Self: api.NoNode, Run: metadata.SharedRouterRun, Time: f.clusterTime})
+	}
+}
+
+func (f *forwarder) setState(state *metadata.State) {
+	previous, r := f.state, f.router
+	if previous != nil && state.Version <= previous.Version {
+		return
+	}
+	f.state = state
+	f.publishView()
+	r.clusterVersion.Store(int64(state.GetClusterVersion()))
+	var addresses []string
+	for _, member := range state.Members {
+		if member.Role.HasData() && member.ClientAddress != "" {
+			addresses = append(addresses, member.ClientAddress)
+		}
+	}
+	r.addresses.setMembers(addresses)
+	r.isStateOutdated = r.isStateOutdated || previous == nil || !slices.Equal(previous.Members, state.Members) ||
+		!maps.Equal(previous.RemovedNames, state.RemovedNames) || !maps.Equal(previous.FormerLeaders, state.FormerLeaders)
+}
+
+// GetNextBatchTime implements service.Forwarder.
+func (f *forwarder) GetNextBatchTime() host.Time { return f.gateway.GetNextBatchTime() }
 
 // GetContact implements service.Forwarder.
 func (f *forwarder) GetContact() api.Position { return f.router.contact.Load().position }
@@ -96,18 +175,5 @@ func (f *forwarder) GetMaxInputAge() time.Duration { return f.router.getMaxInput
 // GetSnapshotExpiry implements service.Forwarder. A router stores no snapshot; see relayIfLost.
 func (*forwarder) GetSnapshotExpiry(api.SnapshotID) int64 { return 0 }
 
-// GetStats implements service.Forwarder. It sums the counts, and takes the rest from the busiest gateway.
-func (f *forwarder) GetStats() (busiest gateway.Stats) {
-	queuedCount, inFlightCount := 0, 0
-	for _, l := range f.userGateways {
-		stats := l.gateway.GetStats()
-		queuedCount += stats.QueuedCount
-		inFlightCount += stats.InFlightCount
-		if stats.QueuedCount+stats.InFlightCount >= busiest.QueuedCount+busiest.InFlightCount {
-			busiest = stats
-		}
-	}
-	busiest.QueuedCount = queuedCount
-	busiest.InFlightCount = inFlightCount
-	return busiest
-}
+// GetStats implements service.Forwarder.
+func (f *forwarder) GetStats() gateway.Stats { return f.gateway.GetStats() }

@@ -2,7 +2,10 @@ package router
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -21,9 +24,16 @@ const (
 	maxRetainedBytes = 256 << 10
 )
 
+// oldNodeReply is how a node of release 0.4.0 refuses routerlink.SharedArgument.
+const oldNodeReply = "is for routers, which connect to data nodes"
+
+var errPreviousRelease = errors.New("the node is a witness, or runs release 0.4.0: upgrade the nodes before the routers")
+
 type message struct {
 	routerlink.Header
 	body []byte
+	// update is the decoded body of a routerlink.KindState.
+	update *routerlink.Update
 }
 
 // link is a connection that speaks package routerlink. Its methods are safe for concurrent use.
@@ -52,13 +62,15 @@ func (l *link) requestMessages(ctx context.Context, routerID string) (*bufio.Rea
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	_, err := connection.Write(resp.AppendCommand(nil, routerlink.CommandName, routerlink.Version, routerID,
-		api.GetRelease().Version))
+		api.GetRelease().Version, routerlink.SharedArgument))
 	if err != nil {
 		return nil, err
 	}
 	reader := bufio.NewReaderSize(l.source, linkBufferBytes)
 	line, _, err := reader.ReadLine()
-	if err == nil && string(line) != "+OK" {
+	if err == nil && bytes.Contains(line, []byte(oldNodeReply)) {
+		err = errPreviousRelease
+	} else if err == nil && string(line) != "+OK" {
 		err = api.NewNoLeaderError("a node has answered the router with %.200q", line)
 	}
 	return reader, err
@@ -121,7 +133,7 @@ func signal(channel chan struct{}) {
 	}
 }
 
-// exchange sends a status query or a probe, and waits for its answer.
+// exchange sends a status query, a probe or a login, and waits for its answer.
 func (l *link) exchange(ctx context.Context, kind routerlink.Kind, body []byte) ([]byte, error) {
 	result := make(chan []byte, 1)
 	l.mutex.Lock()
@@ -176,9 +188,17 @@ func (l *link) readMessages(reader *bufio.Reader, deliver func([]message, bool))
 		if err != nil {
 			return err
 		}
-		isAnswer := header.Kind == routerlink.KindStatus || header.Kind == routerlink.KindProbe
+		isAnswer := header.Kind == routerlink.KindStatus || header.Kind == routerlink.KindProbe ||
+			header.Kind == routerlink.KindLogin
 		if !isAnswer {
-			group = append(group, message{header, body})
+			received := message{Header: header, body: body}
+			if header.Kind == routerlink.KindState {
+				received.update = new(routerlink.Update)
+				if err := json.Unmarshal(body, received.update); err != nil {
+					return err
+				}
+			}
+			group = append(group, received)
 			unhandledBytes += len(body)
 		}
 		mustWait := unhandledBytes >= maxGroupBytes

@@ -6,7 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/routerlink"
 )
 
-// localReads holds a user gateway's reads that need no leader. The pool's active node answers them from its store, or
+// localReads holds the gateway's reads that need no leader. The pool's active node answers them from its store, or
 // leaves them to the leader.
 type localReads struct {
 	// node has been sent every pending read. It may be nil.
@@ -21,8 +21,8 @@ type localRead struct {
 }
 
 // startLocalRead implements gateway.Config.ReadLocal.
-func (l *userGateway) startLocalRead(request *api.Request, done func(api.Response, bool)) {
-	reads := &l.reads
+func (f *forwarder) startLocalRead(request *api.Request, done func(api.Response, bool)) {
+	reads := &f.reads
 	if reads.node == nil {
 		done(api.Response{}, false)
 		return
@@ -31,19 +31,20 @@ func (l *userGateway) startLocalRead(request *api.Request, done func(api.Respons
 	reads.lastTag++
 	reads.pending[reads.lastTag] = localRead{body, done}
 	reads.node.link.enqueue(routerlink.KindLocalRead, reads.lastTag, body)
-	if !l.pool.isWaiting.Swap(true) {
-		signal(l.pool.activity)
+	if !f.router.pool.isWaiting.Swap(true) {
+		f.router.pool.recordUse()
+		signal(f.router.pool.activity)
 	}
 }
 
 // finishLocalRead takes the first answer of any node.
-func (l *userGateway) finishLocalRead(tag uint64, answer []byte) {
-	read, isPending := l.reads.pending[tag]
+func (f *forwarder) finishLocalRead(tag uint64, answer []byte) {
+	read, isPending := f.reads.pending[tag]
 	if !isPending {
 		return
 	}
-	delete(l.reads.pending, tag)
-	l.pool.isWaiting.Store(len(l.reads.pending) > 0)
+	delete(f.reads.pending, tag)
+	f.router.pool.isWaiting.Store(len(f.reads.pending) > 0)
 	batch, err := forward.DecodeReplies(answer)
 	if err != nil || len(batch.Responses) != 1 {
 		read.done(api.Response{}, false)
@@ -54,15 +55,15 @@ func (l *userGateway) finishLocalRead(tag uint64, answer []byte) {
 }
 
 // moveLocalReads repeats the pending reads if the pool has another active node.
-func (l *userGateway) moveLocalReads() {
-	active := l.pool.getActiveNode()
-	if active == l.reads.node {
+func (f *forwarder) moveLocalReads() {
+	active := f.router.pool.getActiveNode()
+	if active == f.reads.node {
 		return
 	}
-	l.reads.node = active
-	for tag, read := range l.reads.pending {
+	f.reads.node = active
+	for tag, read := range f.reads.pending {
 		if active == nil {
-			l.finishLocalRead(tag, nil)
+			f.finishLocalRead(tag, nil)
 		} else {
 			active.link.enqueue(routerlink.KindLocalRead, tag, read.body)
 		}

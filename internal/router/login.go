@@ -1,291 +1,224 @@
 package router
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
-	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/sharedcall"
 	"github.com/tervola/quorate/internal/base/sleep"
-	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// The router knows no password hashes, and leaves rights to the nodes. A login that a node accepts becomes a pool, and
-// a user in a metadata.State that the router makes up for its front end. Removing the user from that state ends the
-// access of its connections, by the same means as on a node.
+// The router knows no password hashes, and leaves rights to the nodes. A login that a node accepts becomes a session on
+// every link, and a user in a metadata.State that the router makes up for its front end. Removing the user from that
+// state ends the access of its connections, by the same means as on a node. A login has no goroutine, timer or
+// connection of its own, so an idle one costs the cluster nothing.
 
 const (
-	// loginSlotCount bounds the logins that are at the nodes, and loginQueueTimeout the wait for a turn.
-	loginSlotCount    = 16
-	loginQueueTimeout = 3 * time.Second
-	// verifyTimeout bounds the leader's confirmation of a known password. Without one, the last known answer stands.
-	verifyTimeout = time.Second
-	// poolIdleTimeout is how long a pool outlasts its last login and connection, at least. Beside a pool with the same
-	// user, rotatedPoolIdleTimeout applies, because the nodes count its connections as a use of the old password.
-	poolIdleTimeout, rotatedPoolIdleTimeout = 15 * time.Second, 2 * time.Second
-	// maxUserPoolCount is the number of passwords that a user can have.
-	maxUserPoolCount = 2
+	// loginIdleTimeout is how long a login outlasts its last use and connection, at least. Beside a login of the same
+	// user, rotatedLoginIdleTimeout applies, because the nodes count its sessions as a use of the old password.
+	loginIdleTimeout, rotatedLoginIdleTimeout = 15 * time.Second, 2 * time.Second
+	// maxUserLoginCount is the number of passwords that a user can have.
+	maxUserLoginCount = 2
 )
 
-var (
-	errLoginOverload = api.NewOverloadError("too many authentication attempts; retry later")
-	errInvalidLogin  = api.Errorf(api.CodeNoAuth, "invalid user name or password")
-)
+// login is one user and password, which all clients that have them share.
+type login struct {
+	router      *Router
+	credentials credentials
+	// user is the login's entry in the router's own metadata.State. Its PasswordHash is random, so an auth.Identity ends
+	// with its login.
+	user metadata.User
+	// sessionID is the api.Request.Credential of its requests.
+	sessionID uint64
+	proof     atomic.Pointer[routerlink.Proof]
+	// ctx ends at the revocation.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// lastUsedAt is the last AUTH, or sight of a connection, in Unix nanoseconds.
+	lastUsedAt atomic.Int64
+	// verificationCount counts the clients that wait for the leader's confirmation, and verifications shares one among
+	// them: after a stall, thousands log in at once.
+	verificationCount atomic.Int32
+	verifications     sharedcall.Group
 
-// authenticate returns an identity that is valid in the service's state.
-func (r *Router) authenticate(ctx context.Context, name, password string) (auth.Identity, error) {
-	login := credentials{name, password}
-	if name == "" {
-		return auth.Identity{}, errInvalidLogin
-	}
-	p := r.findPool(login)
-	if p != nil && p.confirmLogin(ctx) {
-		return p.getIdentity(), nil
-	}
-	p, err := r.sharedLogins.awaitAttempt(ctx, login, r.openPoolInTurn)
-	if err != nil {
-		return auth.Identity{}, err
-	}
-	return p.getIdentity(), nil
+	// rights is the user's, as of the state of rightsVersion, or nil. Both belong to the loop.
+	rights        *metadata.State
+	rightsVersion uint64
+
+	// mutex guards idle, the connections of relayed commands from oldest to newest.
+	mutex sync.Mutex
+	idle  []*relayConnection
 }
 
-func (r *Router) openPoolInTurn(ctx context.Context, login credentials) (*pool, error) {
-	waitContext, cancel := context.WithTimeout(ctx, loginQueueTimeout)
-	defer cancel()
-	release, err := r.loginQueue.Acquire(waitContext, fairshare.GetOwner(ctx))
-	if err != nil {
-		return nil, errLoginOverload
+func (r *Router) newLogin(given credentials) *login {
+	l := &login{router: r, credentials: given}
+	l.ctx, l.cancel = context.WithCancel(r.ctx)
+	if given != (credentials{}) {
+		// The nodes check the user's real rights.
+		rights := map[string]string{auth.AllTables: auth.Admin.String()}
+		l.user = metadata.User{Name: given.user, PasswordHash: rand.Text(), Rights: rights}
 	}
-	defer release()
-	if p := r.findPool(login); p != nil {
-		return p, nil
-	}
-	return r.openPool(ctx, login)
+	l.sessionID = l.getIdentity().GetCredential()
+	l.recordUse()
+	return l
 }
 
-// poolSet holds each user's pools, of which there is one for each password, the older first. It is immutable.
-type poolSet map[string][]*pool
+func (l *login) getIdentity() auth.Identity { return auth.NewIdentity(&l.user) }
 
-func (s poolSet) listPools() []*pool { return slices.Concat(slices.Collect(maps.Values(s))...) }
+func (l *login) recordUse() { l.lastUsedAt.Store(time.Now().UnixNano()) }
 
-// getPool returns nil once the login has been revoked.
-func (r *Router) getPool(user string, credential uint64) *pool {
-	for _, p := range (*r.pools.Load())[user] {
-		if p.credential == credential {
-			return p
+// loginSet holds each user's logins, of which there is one for each password, the older first. It always has the
+// anonymous one. It is immutable.
+type loginSet map[string][]*login
+
+func (s loginSet) listLogins() []*login { return slices.Concat(slices.Collect(maps.Values(s))...) }
+
+// getLogin returns nil once the login has been revoked.
+func (r *Router) getLogin(user string, sessionID uint64) *login {
+	for _, l := range (*r.logins.Load())[user] {
+		if l.sessionID == sessionID {
+			return l
 		}
 	}
 	return nil
 }
 
-func (r *Router) getIdentityPool(identity auth.Identity) *pool {
-	return r.getPool(identity.Name, identity.GetCredential())
+func (r *Router) getIdentityLogin(identity auth.Identity) *login {
+	return r.getLogin(identity.Name, identity.GetCredential())
 }
 
-// findPool returns the pool with that user and password, or nil.
-func (r *Router) findPool(login credentials) *pool {
-	given := sha256.Sum256([]byte(login.password))
-	for _, p := range (*r.pools.Load())[login.user] {
-		if expected := sha256.Sum256([]byte(p.login.password)); subtle.ConstantTimeCompare(expected[:], given[:]) == 1 {
-			p.lastUsedAt.Store(time.Now().UnixNano())
-			return p
+// getSessionID implements gateway.Config.GetCredential.
+func (r *Router) getSessionID(user string) uint64 {
+	if logins := (*r.logins.Load())[user]; len(logins) > 0 {
+		return logins[len(logins)-1].sessionID
+	}
+	return 0
+}
+
+// findLogin returns the login with that user and password, or nil.
+func (r *Router) findLogin(given credentials) *login {
+	digest := sha256.Sum256([]byte(given.password))
+	for _, l := range (*r.logins.Load())[given.user] {
+		expected := sha256.Sum256([]byte(l.credentials.password))
+		if subtle.ConstantTimeCompare(expected[:], digest[:]) == 1 {
+			l.recordUse()
+			return l
 		}
 	}
 	return nil
 }
 
-// confirmLogin is verifyLogin for a client, whose pool must not become idle meanwhile.
-func (p *pool) confirmLogin(ctx context.Context) bool {
-	p.verificationCount.Add(1)
-	defer p.verificationCount.Add(-1)
-	defer func() { p.lastUsedAt.Store(time.Now().UnixNano()) }()
-	return p.verifyLogin(ctx)
+// addLogin runs on the loop, after l's session has been opened. It returns l, or an equal login that has been added
+// meanwhile, or nil if l has been revoked.
+func (r *Router) addLogin(l *login) *login {
+	if existing := r.findLogin(l.credentials); existing != nil || l.ctx.Err() != nil {
+		r.revokeLogin(l)
+		return existing
+	}
+	user := l.credentials.user
+	if others := (*r.logins.Load())[user]; len(others) == maxUserLoginCount {
+		r.revokeLogin(others[0]) // No leader has said which of the passwords has ended.
+	}
+	l.recordUse()
+	r.setLogins(user, append(slices.Clone((*r.logins.Load())[user]), l))
+	r.publishState()
+	return l
 }
 
-// verifyLogin returns false if the leader says that the pool's password is no longer valid.
-func (p *pool) verifyLogin(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
-	defer cancel()
-	for ctx.Err() == nil && p.ctx.Err() == nil {
-		current, err := p.waitForNode(ctx)
-		if err != nil {
-			break
-		}
-		attemptContext, stop := joinContexts(ctx, current.ctx)
-		err = current.node.probeLogin(attemptContext)
-		stop()
-		if current.ctx.Err() == nil {
-			return !hasCode(err, api.CodeNoAuth)
-		}
-	}
-	return p.ctx.Err() == nil
-}
-
-// joinContexts returns a context that ends with either.
-func joinContexts(first, second context.Context) (context.Context, func()) {
-	ctx, cancel := context.WithCancelCause(first)
-	stop := context.AfterFunc(second, func() { cancel(context.Cause(second)) })
-	return ctx, func() {
-		stop()
-		cancel(nil)
-	}
-}
-
-// openPool logs in at the node that the anonymous pool watches, and follows that pool if it moves meanwhile.
-func (r *Router) openPool(ctx context.Context, login credentials) (*pool, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	p := r.newPool(login)
-	// A node that cannot confirm its users refuses a login that it would deny. The anonymous pool soon leaves it.
-	var refusal *api.Error
-	for {
-		current, err := r.anonymous.waitForNode(ctx)
-		if err != nil {
-			p.close()
-			return nil, err
-		}
-		dialContext, stop := joinContexts(ctx, current.ctx)
-		node, err := p.connectNode(dialContext, current.node.address)
-		stop()
-		if err == nil {
-			return r.startPool(ctx, p, node)
-		}
-		if reply, isReply := errors.AsType[*api.Error](err); isReply {
-			refusal = reply
-			if reply.Reason != api.ErrorNoLeader && reply.Reason != api.ErrorBehind {
-				p.close()
-				return nil, reply
-			}
-		}
-		if !sleep.For(ctx, dialInterval+rand.N(dialInterval)) {
-			p.close()
-			return nil, cmp.Or(refusal, newUnreachableError(err))
-		}
-	}
-}
-
-// startPool returns p, or an equal pool that another login has started meanwhile.
-func (r *Router) startPool(ctx context.Context, p *pool, first *nodeConnection) (*pool, error) {
-	go p.selectNodes(first)
-	// A node that is behind may accept an old password, which must not replace the pool of the new one.
-	if !p.verifyLogin(ctx) {
-		p.close()
-		return nil, errInvalidLogin
-	}
-	for _, other := range (*r.pools.Load())[p.login.user] {
-		other.verifyLogin(ctx) // It revokes a pool whose password p's has replaced.
-	}
-	r.runOnLoop(func() {
-		existing := r.findPool(p.login)
-		if existing != nil {
-			p.close()
-			p = existing
-			return
-		}
-		if others := (*r.pools.Load())[p.login.user]; len(others) == maxUserPoolCount {
-			r.revokePool(others[0]) // No leader has said which of the passwords has ended.
-		}
-		p.lastUsedAt.Store(time.Now().UnixNano())
-		r.forwarder.userGateways = append(r.forwarder.userGateways, p.userGateway)
-		r.setPools(p.login.user, append(slices.Clone((*r.pools.Load())[p.login.user]), p))
-	})
-	return p, nil
-}
-
-// revokePool ends the access of p's clients, and closes p once its calls have their replies. It runs on the loop, and
-// ignores nil and the anonymous pool.
-func (r *Router) revokePool(p *pool) {
-	if p == nil || p == r.anonymous {
+// revokeLogin ends the access of l's clients. The calls that have been sent keep their replies. It runs on the loop, and
+// ignores nil and the anonymous login.
+func (r *Router) revokeLogin(l *login) {
+	if l == nil || l.credentials.user == "" || l.ctx.Err() != nil {
 		return
 	}
-	p.userGateway.isRevoked = true
-	if pools := (*r.pools.Load())[p.login.user]; slices.Contains(pools, p) {
-		r.setPools(p.login.user, slices.DeleteFunc(slices.Clone(pools), func(other *pool) bool { return other == p }))
+	l.cancel()
+	r.catalog.closeSession(l)
+	if logins := (*r.logins.Load())[l.credentials.user]; slices.Contains(logins, l) {
+		r.setLogins(l.credentials.user, slices.DeleteFunc(slices.Clone(logins), func(other *login) bool { return other == l }))
 	}
 }
 
-// setPools runs on the loop.
-func (r *Router) setPools(user string, userPools []*pool) {
-	pools := maps.Clone(*r.pools.Load())
-	pools[user] = userPools
-	if len(userPools) == 0 {
-		delete(pools, user)
+// setLogins runs on the loop.
+func (r *Router) setLogins(user string, userLogins []*login) {
+	logins := maps.Clone(*r.logins.Load())
+	logins[user] = userLogins
+	if len(userLogins) == 0 {
+		delete(logins, user)
 	}
-	r.pools.Store(&pools)
-	r.publishState()
+	r.logins.Store(&logins)
+	r.isStateOutdated = true
 }
 
-// publishState runs on the loop.
+// publishState runs on the loop. It gives the service the logins and the catalog, if either has changed. That takes
+// time in proportion to their sizes, so one call follows all changes of a loop pass.
 func (r *Router) publishState() {
-	state, pools := &metadata.State{ClusterID: r.dialer.pin.GetID(), Leader: api.NoNode}, *r.pools.Load()
-	for _, name := range slices.Sorted(maps.Keys(pools)) {
-		// Any user in the state denies anonymous clients, and this one admits nobody.
-		user := pools[name][0].user
-		if len(pools[name]) > 1 {
-			user.OldPasswordHash = pools[name][1].user.PasswordHash
+	if !r.isStateOutdated || !r.hasStatus {
+		return
+	}
+	r.isStateOutdated = false
+	state := &metadata.State{ClusterID: r.dialer.pin.GetID(), Leader: api.NoNode, Tables: r.catalog.listTables()}
+	if cluster := r.forwarder.state; cluster != nil {
+		state.Members, state.RemovedNames, state.FormerLeaders = cluster.Members, cluster.RemovedNames, cluster.FormerLeaders
+	}
+	for name, logins := range *r.logins.Load() {
+		user := logins[0].user
+		if len(logins) > 1 {
+			user.OldPasswordHash = logins[1].user.PasswordHash
 		}
 		if name == "" {
-			user.PasswordHash = "none"
+			user.PasswordHash = "none" // Any user in the state denies anonymous clients, and this one admits nobody.
 		}
 		if name != "" || !r.admitsAnonymous {
 			state.Users = append(state.Users, user)
 		}
 	}
-	r.addUserGatewayStates(state)
+	state.SortUsers()
 	r.service.SetState(state)
 }
 
-// addUserGatewayStates gives merged the newest members, and every user's tables. Of two with one name, the newer comes
-// last.
-func (r *Router) addUserGatewayStates(merged *metadata.State) {
-	var states []*metadata.State
-	for _, l := range r.forwarder.userGateways {
-		if l.state != nil {
-			states = append(states, l.state)
-		}
-	}
-	slices.SortFunc(states, func(a, b *metadata.State) int { return cmp.Compare(a.Version, b.Version) })
-	for _, state := range states {
-		merged.Members = state.Members
-		merged.RemovedNames = state.RemovedNames
-		merged.FormerLeaders = state.FormerLeaders
-		merged.Tables = append(merged.Tables, state.Tables...)
+// maintainLogins runs until the router closes.
+func (r *Router) maintainLogins() {
+	for sleep.For(r.ctx, rotatedLoginIdleTimeout/2) {
+		r.closeIdleLogins()
+		r.fetchMissingTokens()
 	}
 }
 
-// closeIdlePools runs until the router closes.
-func (r *Router) closeIdlePools() {
-	for sleep.For(r.ctx, rotatedPoolIdleTimeout/2) {
-		candidates := slices.DeleteFunc(r.pools.Load().listPools(), func(p *pool) bool { return !p.mayBeIdle() })
-		if len(candidates) == 0 {
-			continue
-		}
-		connected := r.server.ListConnectedIdentities()
-		r.runOnLoop(func() {
-			for _, p := range candidates {
-				if connected[p.getIdentity()] {
-					p.lastUsedAt.Store(time.Now().UnixNano())
-				} else if p.mayBeIdle() && !p.userGateway.gateway.MayHavePendingReport() {
-					r.revokePool(p)
-				}
+func (r *Router) closeIdleLogins() {
+	candidates := slices.DeleteFunc(r.logins.Load().listLogins(), func(l *login) bool { return !l.mayBeIdle() })
+	if len(candidates) == 0 {
+		return
+	}
+	connected := r.server.ListConnectedIdentities()
+	r.runOnLoop(func() {
+		for _, l := range candidates {
+			if connected[l.getIdentity()] {
+				l.recordUse()
+			} else if l.mayBeIdle() && (l.isRotated() || !r.forwarder.gateway.NeedsLogin(l.credentials.user)) {
+				r.revokeLogin(l)
 			}
-		})
-	}
+		}
+	})
 }
 
-func (p *pool) mayBeIdle() bool {
-	timeout := poolIdleTimeout
-	if len((*p.router.pools.Load())[p.login.user]) > 1 {
-		timeout = rotatedPoolIdleTimeout
+func (l *login) isRotated() bool { return len((*l.router.logins.Load())[l.credentials.user]) > 1 }
+
+func (l *login) mayBeIdle() bool {
+	timeout := loginIdleTimeout
+	if l.isRotated() {
+		timeout = rotatedLoginIdleTimeout
 	}
-	isExpired := time.Since(time.Unix(0, p.lastUsedAt.Load())) > timeout
-	return isExpired && p != p.router.anonymous && p.verificationCount.Load() == 0
+	isExpired := time.Since(time.Unix(0, l.lastUsedAt.Load())) > timeout
+	return isExpired && l.credentials.user != "" && l.verificationCount.Load() == 0
 }

@@ -27,7 +27,7 @@ func newMetrics(r *Router) *metrics {
 	describe := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}
 	}
-	m.moves = factory.NewCounterVec(describe("moves_total", "Moves of a user to another node."), []string{"reason"})
+	m.moves = factory.NewCounterVec(describe("moves_total", "Moves to another node."), []string{"reason"})
 	for _, reason := range []string{reasonFailed, reasonLagging, reasonReview} {
 		m.moves.WithLabelValues(reason)
 	}
@@ -83,11 +83,6 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	for code, count := range stats.ErrorCounts {
 		emit(counter, "requests_total", requestsHelp, int(count), prometheus.Labels{"result": api.Code(code).String()})
 	}
-	poolCounts := map[string]int{}
-	for _, p := range r.pools.Load().listPools() {
-		poolCounts[getNodeName(p.getActiveNode())]++
-	}
-	for name, count := range poolCounts {
-		emit(gauge, "users", "Users by the node that serves them.", count, prometheus.Labels{"node": name})
-	}
+	emit(gauge, "users", "Logins, including the anonymous one, by the node that serves them.",
+		len(r.logins.Load().listLogins()), prometheus.Labels{"node": getNodeName(r.pool.getActiveNode())})
 }

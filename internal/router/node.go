@@ -12,7 +12,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/progress"
-	"github.com/tervola/quorate/internal/base/sharedcall"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -22,6 +21,8 @@ const (
 	// activeStatusInterval paces the status requests to a pool's active node, and standbyStatusInterval those to the
 	// others.
 	activeStatusInterval, standbyStatusInterval = 250 * time.Millisecond, time.Second
+	// idleInterval paces the probes of an idle pool, and the status requests that only keep a link open.
+	idleInterval = 8 * time.Second
 	// statusTimeout ends the connection to a silent node. It leaves time to answer before requestTimeout.
 	statusTimeout = 4 * time.Second
 	// A node lags if it has not applied, within lagTimeout, what the log held but for its last lagEntryCount entries.
@@ -34,7 +35,7 @@ var (
 	errUnneeded   = errors.New("the router no longer needs the connection")
 )
 
-// nodeConnection is one pool's connection to one node. Its methods are safe for concurrent use.
+// nodeConnection is the pool's link to one node. Its methods are safe for concurrent use.
 type nodeConnection struct {
 	pool    *pool
 	address string
@@ -44,14 +45,16 @@ type nodeConnection struct {
 	link  *link
 	// status is the last one, and never nil.
 	status atomic.Pointer[nodeStatus]
-	// exchangeCount is the number of relayed commands that rely on this connection to notice a failure of the node.
+	// exchangeCount is the number of relayed commands and logins that rely on this connection to notice a failure of the node.
 	exchangeCount atomic.Int64
-	loginProbes   sharedcall.Group
+	// isCandidate says that the selector has the connection, and so needs its status and its round trips.
+	isCandidate atomic.Bool
 
 	mutex sync.Mutex
 	// roundTrips holds the times of the last probes that were answered, or are 0.
 	roundTrips [roundTripSampleCount]time.Duration
 	probeCount int
+	probedAt   time.Time
 	// progressAt is the time of the last recordProgress.
 	progressAt time.Time
 }
@@ -66,10 +69,11 @@ type nodeStatus struct {
 	markedAt  time.Time
 }
 
-func (p *pool) deliverMessages(group []message, mustWait bool) {
+func (n *nodeConnection) deliverMessages(group []message, mustWait bool) {
+	p := n.pool
 	receive := func() {
 		for _, received := range group {
-			p.userGateway.receiveMessage(received)
+			p.router.forwarder.receiveMessage(n, received)
 		}
 	}
 	if mustWait {
@@ -96,7 +100,7 @@ func (p *pool) openLink(ctx context.Context, address string) (*nodeConnection, e
 	n := &nodeConnection{pool: p, address: address}
 	n.ctx, n.close = context.WithCancelCause(p.ctx)
 	n.status.Store(new(nodeStatus))
-	connection, err := p.router.dialer.dial(ctx, address, p.login, fairshare.Owner{User: p.login.user})
+	connection, err := p.router.dialer.dial(ctx, address, credentials{}, fairshare.Owner{})
 	if err != nil {
 		n.close(err)
 		return nil, err
@@ -107,8 +111,10 @@ func (p *pool) openLink(ctx context.Context, address string) (*nodeConnection, e
 		n.close(err)
 		return nil, errors.Join(err, connection.Close())
 	}
-	n.link.start(reader, p.deliverMessages)
-	context.AfterFunc(n.ctx, p.router.wakeLoop)
+	n.link.start(reader, n.deliverMessages)
+	r := p.router
+	r.runOnLoop(func() { r.catalog.addLink(n) })
+	context.AfterFunc(n.ctx, func() { r.loop.Post(func() { r.catalog.removeLink(n) }) })
 	return n, nil
 }
 
@@ -135,15 +141,16 @@ func (n *nodeConnection) watchStatus() error {
 	defer ticker.Stop()
 	for tickCount := 0; ; tickCount++ {
 		isStandbyTick := tickCount%int(standbyStatusInterval/activeStatusInterval) == 0
-		if isStandbyTick {
-			go n.measureStandby()
-		}
 		select {
 		case <-ticker.C:
 		case <-n.ctx.Done():
 			return nil
 		}
-		if isStandbyTick || n.isActive() {
+		isStandbyDue := isStandbyTick && n.isCandidate.Load()
+		if isStandbyDue && !n.isActive() && n.isProbeDue() {
+			go n.measureStandby()
+		}
+		if isStandbyDue || n.isActive() || time.Since(n.status.Load().receivedAt) >= idleInterval {
 			err := n.refreshStatus(n.ctx)
 			if err != nil {
 				return err
@@ -152,10 +159,18 @@ func (n *nodeConnection) watchStatus() error {
 	}
 }
 
+// isProbeDue is false while an idle pool knows the node's distance. Each probe costs the leader a request.
+func (n *nodeConnection) isProbeDue() bool {
+	isIdle := n.pool.isIdle()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return !isIdle || n.probeCount < roundTripSampleCount || time.Since(n.probedAt) >= idleInterval
+}
+
 func (n *nodeConnection) measureStandby() {
 	ctx, cancel := context.WithTimeout(n.ctx, standbyStatusInterval)
 	defer cancel()
-	if !n.isActive() && n.sendProbe(ctx) != nil {
+	if n.sendProbe(ctx) != nil {
 		n.recordRoundTrip(standbyStatusInterval)
 	}
 }
@@ -194,8 +209,8 @@ func (n *nodeConnection) recordProgress() {
 	n.progressAt = time.Now()
 	n.mutex.Unlock()
 	n.pool.router.loop.Post(func() {
-		if l := n.pool.userGateway; l.path == n {
-			l.gateway.RecordReplyProgress(l.state.Leader)
+		if f := n.pool.router.forwarder; f.path == n {
+			f.gateway.RecordReplyProgress(f.state.Leader)
 		}
 	})
 }
@@ -218,11 +233,11 @@ func (s *nodeStatus) measureLag(previous *nodeStatus) {
 	}
 }
 
-// sendProbe makes a round trip through the node to the leader, or only to the node if the user may send nothing else.
+// sendProbe makes a round trip through the node to the leader, or only to the node if the link may send nothing else.
 func (n *nodeConnection) sendProbe(ctx context.Context) (err error) {
 	startTime := time.Now()
 	if n.status.Load().IsAuthorized {
-		err = n.probeLeader(ctx)
+		err = n.probeLeader(ctx, nil)
 	} else {
 		_, err = n.link.exchange(ctx, routerlink.KindStatus, []byte("{}"))
 	}
@@ -232,14 +247,11 @@ func (n *nodeConnection) sendProbe(ctx context.Context) (err error) {
 	return err
 }
 
-// probeLeader has the leader check the pool's login, and calls endLogin if that has ended.
-func (n *nodeConnection) probeLeader(ctx context.Context) error {
-	answer, err := n.link.exchange(ctx, routerlink.KindProbe, nil)
+// probeLeader takes the body of a routerlink.KindProbe.
+func (n *nodeConnection) probeLeader(ctx context.Context, body []byte) error {
+	answer, err := n.link.exchange(ctx, routerlink.KindProbe, body)
 	if len(answer) > 0 {
-		err = api.ParseError(string(answer))
-	}
-	if hasCode(err, api.CodeNoAuth) {
-		n.pool.router.runOnLoop(func() { n.pool.router.endLogin(n) })
+		return api.ParseError(string(answer))
 	}
 	return err
 }
@@ -249,6 +261,7 @@ func (n *nodeConnection) recordRoundTrip(roundTrip time.Duration) {
 	defer n.mutex.Unlock()
 	n.roundTrips[n.probeCount%roundTripSampleCount] = roundTrip
 	n.probeCount++
+	n.probedAt = time.Now()
 }
 
 // getRoundTrip returns the shortest recent round trip, which a short stall does not change. It is 0 until there have

@@ -3,45 +3,32 @@ package router
 import (
 	"context"
 	"crypto/rand"
-	"sync"
+	"errors"
 	"sync/atomic"
 	"time"
 
-	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/metadata/auth"
+	"github.com/tervola/quorate/internal/api"
 )
 
-// pool holds one login's connections to the nodes. They are authenticated as that user, so a node applies its rights
-// and its shares of every limit as if the clients had connected there.
+// poolIdleTimeout is how long after its last local read or relayed command a pool measures its nodes often.
+const poolIdleTimeout = 10 * time.Second
+
+// pool holds the router's links to the nodes, which all users share.
 type pool struct {
 	router *Router
-	login  credentials
-	// routerID tells the leader that the streams on all of the pool's links are of one gateway.
+	// routerID tells the leader that the streams on all links are of one gateway. It is a secret, because whoever has it
+	// can replace them.
 	routerID string
-	// user is the pool's entry in the router's own metadata.State. Its PasswordHash is random, so an auth.Identity ends
-	// with its pool.
-	user       metadata.User
-	credential uint64
-	ctx        context.Context
-	close      context.CancelFunc
-	// lastUsedAt is the last login, or sight of a connection, in Unix nanoseconds.
-	lastUsedAt atomic.Int64
-	// verificationCount counts the logins that wait for the leader's confirmation.
-	verificationCount atomic.Int32
+	ctx      context.Context
 	// isWaiting says that the pool has unanswered local reads. activity signals that it has become true.
 	isWaiting atomic.Bool
 	activity  chan struct{}
+	// usedAt is the start of the last local read or relayed command, in Unix nanoseconds.
+	usedAt atomic.Int64
 	// activeNodeContext is never nil.
 	activeNodeContext atomic.Pointer[activeNodeContext]
 	// lastFailure explains why the pool has no active node.
 	lastFailure atomic.Pointer[error]
-
-	// userGateway belongs to the loop.
-	userGateway *userGateway
-
-	// mutex guards idle, the connections of relayed commands from oldest to newest.
-	mutex sync.Mutex
-	idle  []*relayConnection
 }
 
 // activeNodeContext lasts while one node is a pool's active one.
@@ -64,23 +51,21 @@ func newActiveNodeContext(parent context.Context, node *nodeConnection) *activeN
 	return t
 }
 
-func (r *Router) newPool(login credentials) *pool {
-	p := &pool{router: r, login: login, routerID: rand.Text(), activity: make(chan struct{}, 1)}
-	p.ctx, p.close = context.WithCancel(r.ctx)
-	if login != (credentials{}) {
-		// The nodes check the user's real rights.
-		rights := map[string]string{auth.AllTables: auth.Admin.String()}
-		p.user = metadata.User{Name: login.user, PasswordHash: rand.Text(), Rights: rights}
-	}
-	p.credential = p.getIdentity().GetCredential()
-	p.lastUsedAt.Store(time.Now().UnixNano())
+func (r *Router) newPool() *pool {
+	p := &pool{router: r, routerID: rand.Text(), ctx: r.ctx, activity: make(chan struct{}, 1)}
 	p.activeNodeContext.Store(newActiveNodeContext(p.ctx, nil))
-	p.userGateway = r.newUserGateway(p)
 	p.recordFailure(errNotConnected)
 	return p
 }
 
-func (p *pool) getIdentity() auth.Identity { return auth.NewIdentity(&p.user) }
+func (p *pool) recordUse() { p.usedAt.Store(time.Now().UnixNano()) }
+
+// isIdle reports whether no client depends on the choice of the active node, or has lately.
+func (p *pool) isIdle() bool {
+	active := p.getActiveNode()
+	isInUse := p.isWaiting.Load() || (active != nil && active.exchangeCount.Load() > 0)
+	return !isInUse && time.Since(time.Unix(0, p.usedAt.Load())) > poolIdleTimeout
+}
 
 // getActiveNode returns the node for the commands that need no leader, or nil.
 func (p *pool) getActiveNode() *nodeConnection { return p.activeNodeContext.Load().node }
@@ -99,5 +84,34 @@ func (p *pool) waitForNode(ctx context.Context) (*activeNodeContext, error) {
 		case <-ctx.Done():
 			return nil, newUnreachableError(*p.lastFailure.Load())
 		}
+	}
+}
+
+// exchangeWithActiveNode runs exchange, and again with the next active node if the pool leaves that one meanwhile. It
+// returns the error of the last exchange.
+func (p *pool) exchangeWithActiveNode(ctx context.Context, exchange func(*nodeConnection, context.Context) error) error {
+	for {
+		current, err := p.waitForNode(ctx)
+		if err != nil {
+			return err
+		}
+		current.node.exchangeCount.Add(1)
+		attemptContext, stop := joinContexts(ctx, current.ctx)
+		err = exchange(current.node, attemptContext)
+		stop()
+		current.node.exchangeCount.Add(-1)
+		if _, isReply := errors.AsType[*api.Error](err); err == nil || isReply || current.ctx.Err() == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// joinContexts returns a context that ends with either.
+func joinContexts(first, second context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(first)
+	stop := context.AfterFunc(second, func() { cancel(context.Cause(second)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
 	}
 }

@@ -98,8 +98,8 @@ func (r *Router) prepareTakeover(ctx context.Context, p *predecessor, limits *cl
 	}
 	ctx, cancel := context.WithTimeout(ctx, takeover.Timeout/2)
 	defer cancel()
-	if !waitUntil(ctx, func() bool { return r.service.GetState() != nil && r.anonymous.getActiveNode() != nil }) {
-		return fmt.Errorf("this router reaches no node: %w", *r.anonymous.lastFailure.Load())
+	if !waitUntil(ctx, func() bool { return r.service.GetState() != nil && r.pool.getActiveNode() != nil }) {
+		return fmt.Errorf("this router reaches no node: %w", *r.pool.lastFailure.Load())
 	}
 	r.backupNodes.addEntries(p.offer.BackupNodes...)
 	var logins errgroup.Group
@@ -118,8 +118,8 @@ func (r *Router) resumeLogin(ctx context.Context, login takeover.Login) (auth.Id
 	if login.User == "" {
 		return auth.Identity{}, nil
 	}
-	if p := r.findPool(credentials{login.User, string(login.Password)}); p != nil {
-		return p.getIdentity(), nil
+	if l := r.findLogin(credentials{login.User, string(login.Password)}); l != nil {
+		return l.getIdentity(), nil
 	}
 	identity, err := r.authenticate(ctx, login.User, string(login.Password))
 	if err != nil && !hasCode(err, api.CodeNoAuth) {

@@ -25,7 +25,7 @@ func TestSuccessorDiscardsInputOnlyAfterAGapInThePredecessorsContact(t *testing.
 		status := routerlink.Status{
 			IsAuthorized: true, HasContact: true, Contact: api.Position{Epoch: 1, Index: 900}, HasGap: hasGap,
 		}
-		r.runOnLoop(func() { r.observeStatus(&nodeConnection{pool: r.anonymous}, &nodeStatus{Status: status}, sent) })
+		r.runOnLoop(func() { r.observeStatus(&nodeConnection{pool: r.pool}, &nodeStatus{Status: status}, sent) })
 		require.Equal(t, hasGap, previous.inputContext.Err() != nil)
 	}
 }

@@ -18,7 +18,7 @@ func newTestPool(t *testing.T) *pool {
 	r, err := newRouter(t.Context(), Options{Logger: slog.New(slog.DiscardHandler)}, 100, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { r.loop.Close() })
-	return r.newPool(credentials{})
+	return r.newPool()
 }
 
 func TestStatusMayWaitBehindALargeMessage(t *testing.T) {

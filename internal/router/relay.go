@@ -73,8 +73,8 @@ type relayedCommand struct {
 
 // relayCommand returns a node's reply to a command of ctx's fairshare.Owner. An error reply is a *api.Error.
 func (r *Router) relayCommand(ctx context.Context, command *relayedCommand) (resp.Value, error) {
-	p := r.getIdentityPool(command.identity)
-	if p == nil {
+	l := r.getIdentityLogin(command.identity)
+	if l == nil {
 		return resp.Value{}, errRevoked
 	}
 	limits, owner := r.relayLimits, fairshare.GetOwner(ctx)
@@ -86,21 +86,21 @@ func (r *Router) relayCommand(ctx context.Context, command *relayedCommand) (res
 	if command.isRepeatable {
 		queue = limits.reports
 	}
-	release, err := p.acquireRelaySlot(ctx, queue)
+	release, err := l.acquireRelaySlot(ctx, queue)
 	if err != nil {
 		return resp.Value{}, err
 	}
 	defer release()
-	return p.relayCommand(ctx, command)
+	return l.relayCommand(ctx, command)
 }
 
 // acquireRelaySlot fails as soon as the commands in the slots would for lack of a leader.
-func (p *pool) acquireRelaySlot(ctx context.Context, queue *fairshare.UserQueue) (release func(), err error) {
+func (l *login) acquireRelaySlot(ctx context.Context, queue *fairshare.UserQueue) (release func(), err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(relayQueueTimeout, func() { cancel(errRelayOverload) }).Stop()
 	defer time.AfterFunc(requestTimeout, func() {
-		if !reachesLeader(p.getActiveNode()) {
+		if !reachesLeader(l.router.pool.getActiveNode()) {
 			cancel(errCutOff)
 		}
 	}).Stop()
@@ -116,24 +116,24 @@ func reachesLeader(node *nodeConnection) bool {
 }
 
 // relayCommand repeats command while another attempt is safe and may succeed. A large reply takes ctx's fairshare.Turn.
-func (p *pool) relayCommand(ctx context.Context, command *relayedCommand) (resp.Value, error) {
+func (l *login) relayCommand(ctx context.Context, command *relayedCommand) (resp.Value, error) {
 	if command.nodeAddress != "" {
 		ctx, cancel := context.WithTimeout(ctx, pinnedTimeout)
 		defer cancel()
-		value, _, err := p.relayOnce(ctx, command.nodeAddress, command)
+		value, _, err := l.relayOnce(ctx, command.nodeAddress, command)
 		return value, describeRelayError(err)
 	}
 	// failedAt is the start of the present run of failures.
 	failedAt := time.Now()
 	for {
-		startTime, startNode := time.Now(), p.getActiveNode()
-		value, wasSent, err := p.relayToActiveNode(ctx, command)
+		startTime, startNode := time.Now(), l.router.pool.getActiveNode()
+		value, wasSent, err := l.relayToActiveNode(ctx, command)
 		_, isReply := errors.AsType[*api.Error](err)
 		if wasSent && !command.isRepeatable && err != nil && !isReply {
 			return value, api.Errorf(api.CodeUnknown, "the node may have run the operation, but: %v", err)
 		}
 		wasWorking := wasSent && time.Since(startTime) > requestTimeout/2 && !isCutOff(err)
-		if node := p.getActiveNode(); wasWorking || (isCutOff(err) && node != startNode && reachesLeader(node)) {
+		if node := l.router.pool.getActiveNode(); wasWorking || (isCutOff(err) && node != startNode && reachesLeader(node)) {
 			failedAt = time.Now()
 		}
 		mayRepeat := isTransient(err) && (command.isRepeatable || !wasSent) && time.Since(failedAt) < requestTimeout
@@ -159,16 +159,17 @@ func describeRelayError(err error) error {
 	return newUnreachableError(err)
 }
 
-func (p *pool) relayToActiveNode(
+func (l *login) relayToActiveNode(
 	ctx context.Context, command *relayedCommand,
 ) (value resp.Value, wasSent bool, err error) {
 	waitContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	current, err := p.waitForNode(waitContext)
+	current, err := l.router.pool.waitForNode(waitContext)
 	if err != nil {
 		return value, false, err
 	}
 	node := current.node
+	node.pool.recordUse()
 	node.exchangeCount.Add(1)
 	defer node.exchangeCount.Add(-1)
 	attemptContext, stop := joinContexts(ctx, current.ctx)
@@ -184,7 +185,7 @@ func (p *pool) relayToActiveNode(
 		attemptContext, stop = joinContexts(ctx, node.ctx)
 		defer stop()
 	}
-	value, wasSent, err = p.relayOnce(attemptContext, node.address, command)
+	value, wasSent, err = l.relayOnce(attemptContext, node.address, command)
 	if err == nil {
 		command.nodeAddress = node.address
 	}
@@ -192,10 +193,10 @@ func (p *pool) relayToActiveNode(
 }
 
 // relayOnce returns an error reply as a *api.Error.
-func (p *pool) relayOnce(
+func (l *login) relayOnce(
 	ctx context.Context, address string, command *relayedCommand,
 ) (value resp.Value, wasSent bool, err error) {
-	connection, err := p.acquireConnection(ctx, address, command.isRepeatable)
+	connection, err := l.acquireConnection(ctx, address, command.isRepeatable)
 	if err != nil {
 		return value, false, err
 	}
@@ -205,7 +206,7 @@ func (p *pool) relayOnce(
 		value, err = resp.NewReader(&turnReader{ctx: ctx, source: connection}, relayBufferBytes).ReadValue()
 	}
 	if stop() && err == nil {
-		p.addIdleConnection(connection)
+		l.addIdleConnection(connection)
 	} else {
 		_ = connection.Close()
 	}
@@ -216,16 +217,16 @@ func (p *pool) relayOnce(
 }
 
 // acquireConnection reuses an idle connection only if mayReuse is set, because the node may have closed it. A new
-// connection replaces an idle one, so the pool never has more than it has used at once, whichever nodes they lead to.
-func (p *pool) acquireConnection(ctx context.Context, address string, mayReuse bool) (*relayConnection, error) {
-	idle := p.takeIdleConnection(func(idle *relayConnection) bool { return mayReuse && idle.address == address })
+// connection replaces an idle one, so the login never has more than it has used at once, whichever nodes they lead to.
+func (l *login) acquireConnection(ctx context.Context, address string, mayReuse bool) (*relayConnection, error) {
+	idle := l.takeIdleConnection(func(idle *relayConnection) bool { return mayReuse && idle.address == address })
 	if idle != nil {
 		return idle, nil
 	}
-	if replaced := p.takeIdleConnection(func(*relayConnection) bool { return true }); replaced != nil {
+	if replaced := l.takeIdleConnection(func(*relayConnection) bool { return true }); replaced != nil {
 		_ = replaced.Close()
 	}
-	dialed, err := p.router.dialer.dial(ctx, address, p.login, fairshare.GetOwner(ctx))
+	dialed, err := l.router.dialer.dial(ctx, address, l.credentials, fairshare.GetOwner(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -253,26 +254,26 @@ func (r *turnReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (p *pool) addIdleConnection(connection *relayConnection) {
+func (l *login) addIdleConnection(connection *relayConnection) {
 	// The copy identifies this period of idleness.
 	idle := new(*connection)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.idle = append(p.idle, idle)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.idle = append(l.idle, idle)
 	time.AfterFunc(relayIdleTimeout, func() {
-		if p.takeIdleConnection(func(other *relayConnection) bool { return other == idle }) != nil {
+		if l.takeIdleConnection(func(other *relayConnection) bool { return other == idle }) != nil {
 			_ = idle.Close()
 		}
 	})
 }
 
 // takeIdleConnection removes and returns the newest match, or nil.
-func (p *pool) takeIdleConnection(matches func(*relayConnection) bool) *relayConnection {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for i, connection := range slices.Backward(p.idle) {
+func (l *login) takeIdleConnection(matches func(*relayConnection) bool) *relayConnection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for i, connection := range slices.Backward(l.idle) {
 		if matches(connection) {
-			p.idle = slices.Delete(p.idle, i, i+1)
+			l.idle = slices.Delete(l.idle, i, i+1)
 			return connection
 		}
 	}

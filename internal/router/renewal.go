@@ -13,31 +13,31 @@ import (
 
 // relayIfLost repeats a SNAPSHOT RENEW through the node that serves the pool's reads, if the leader lacks the snapshot.
 // That node may hold one that the leader has lost in a restart.
-func (p *pool) relayIfLost(call *gateway.Call) {
+func (l *login) relayIfLost(call *gateway.Call) {
 	done := call.Done
 	call.Done = func(call *gateway.Call) {
 		call.Done = done
 		if err := call.Response.Error; err != nil && err.Code == api.CodeLost {
-			go p.relayRenewal(call)
+			go l.relayRenewal(call)
 		} else {
 			done(call)
 		}
 	}
 }
 
-func (p *pool) relayRenewal(call *gateway.Call) {
+func (l *login) relayRenewal(call *gateway.Call) {
 	snapshot := call.Request.Snapshot
 	seconds := strconv.FormatInt(int64(snapshot.TTL/time.Second), 10)
-	ctx := fairshare.WithOwner(p.ctx, fairshare.Owner{User: p.login.user, Address: call.Address})
-	_, err := p.router.relayCommand(ctx, &relayedCommand{
-		identity: p.getIdentity(), isRepeatable: true,
+	ctx := fairshare.WithOwner(l.ctx, fairshare.Owner{User: l.credentials.user, Address: call.Address})
+	_, err := l.router.relayCommand(ctx, &relayedCommand{
+		identity: l.getIdentity(), isRepeatable: true,
 		text: resp.AppendCommand(nil, "SNAPSHOT", "TTL", seconds, "RENEW", snapshot.ID.String()),
 	})
 	response := api.Response{Kind: api.KindSnapshot, Version: snapshot.ID.Position, UnixMillis: snapshot.ID.UnixMillis}
 	if err != nil {
 		response = api.Response{Kind: api.KindSnapshot, Error: service.ConvertError(err)}
 	}
-	p.router.loop.Post(func() {
+	l.router.loop.Post(func() {
 		call.Response = response
 		call.Done(call)
 	})

@@ -1,10 +1,11 @@
 // Package router gives a stock Redis library, which has one address and often no timeout, a node that works.
 //
-//	clients ──RESP──>  service  ──> each user's gateway ──batches──> write leader
-//	                      └──STALE, AFTER, AT, CHANGES, ADMIN──> the replica that the user's selector has chosen
+//	clients ──RESP──>  service  ──> gateway ──batches──> write leader
+//	                      └──STALE, AFTER, AT, CHANGES, ADMIN──> the replica that the selector has chosen
 //
 // It runs a node's RESP server and service, on a backend of its own. It has no credentials and no files, and
-// holds nothing that outlives its clients' connections. See journal/router.md.
+// holds nothing that outlives its clients' connections. All users share its gateway and its links, on which each login is a
+// session. See journal/router.md and journal/shared-links.md.
 package router
 
 import (
@@ -23,7 +24,6 @@ import (
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/frontend/service"
-	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata/auth"
@@ -66,49 +66,52 @@ type Options struct {
 	Logger  *slog.Logger
 }
 
-// Router holds what its pools share.
+// Router holds the parts of a running router.
 type Router struct {
 	forwarder *forwarder
 	options   Options
 	logger    *slog.Logger
 	// ctx outlasts the drain of the clients.
-	ctx         context.Context
-	loop        *eventloop.Loop
-	service     *service.Service
-	server      *respserver.Server
-	backupNodes backupNodes
-	metrics     *metrics
-	dialer      *dialer
-	addresses   addressBook
-	// anonymous also keeps the contact, and finds a node for logins, in a cluster that has users.
-	anonymous           *pool
-	loginQueue          fairshare.Queue
-	sharedLogins        sharedLogins
-	relayLimits         *relayLimits
-	moveLog, failureLog rate.Sometimes
-	isServing           atomic.Bool
+	ctx                           context.Context
+	loop                          *eventloop.Loop
+	service                       *service.Service
+	server                        *respserver.Server
+	backupNodes                   backupNodes
+	metrics                       *metrics
+	dialer                        *dialer
+	addresses                     addressBook
+	pool                          *pool
+	loginQueue, verificationQueue fairshare.Queue
+	sharedLogins                  sharedLogins
+	relayLimits                   *relayLimits
+	moveLog, failureLog           rate.Sometimes
+	isServing                     atomic.Bool
 
 	// Only the loop changes these.
-	pools          atomic.Pointer[poolSet]
+	logins         atomic.Pointer[loginSet]
+	clusterVersion atomic.Int64
 	contact        atomic.Pointer[contact]
 	maxClientDelay atomic.Int64
 	// maxUnstampedWait is that of the last routerlink.Status, or 0.
 	maxUnstampedWait atomic.Int64
 
 	// These fields belong to the loop. discardClients is empty until the router has clients.
-	discardClients  []func()
-	admitsAnonymous bool
+	discardClients []func()
+	catalog        *catalog
+	// admitsAnonymous is valid once hasStatus is set. isStateOutdated says that publishState has work.
+	admitsAnonymous, hasStatus, isStateOutdated bool
 }
 
 func newRouter(ctx context.Context, options Options, upstreamCount int, previous *predecessor) (*Router, error) {
 	r := &Router{
 		options: options, logger: options.Logger, ctx: ctx,
-		addresses:    addressBook{seeds: options.NodeAddresses, ctx: ctx},
-		loginQueue:   fairshare.Queue{SlotCount: loginSlotCount},
-		sharedLogins: sharedLogins{logins: map[credentials]*sharedLogin{}},
-		relayLimits:  newRelayLimits(),
-		moveLog:      rate.Sometimes{First: 20, Interval: time.Second},
-		failureLog:   rate.Sometimes{Interval: 10 * time.Second},
+		addresses:         addressBook{seeds: options.NodeAddresses, ctx: ctx},
+		loginQueue:        fairshare.Queue{SlotCount: loginSlotCount},
+		verificationQueue: fairshare.Queue{SlotCount: verificationSlotCount},
+		sharedLogins:      sharedLogins{logins: map[credentials]*sharedLogin{}},
+		relayLimits:       newRelayLimits(),
+		moveLog:           rate.Sometimes{First: 20, Interval: time.Second},
+		failureLog:        rate.Sometimes{Interval: 10 * time.Second},
 	}
 	r.dialer = newDialer(&options, upstreamCount)
 	loop, err := eventloop.New(eventloop.Config{CountEvent: r.countEvent, Logger: r.logger})
@@ -116,7 +119,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 		return nil, err
 	}
 	r.loop, r.metrics = loop, newMetrics(r)
-	r.forwarder = &forwarder{router: r, memory: gateway.NewMemory(callBudgetBytes)}
+	r.pool, r.catalog, r.forwarder = r.newPool(), newCatalog(r), newForwarder(r)
 	r.service = service.New(service.Config{
 		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RequireAuth: options.RequireAuth,
 		MaxCallBytes: callBudgetBytes, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,
@@ -126,17 +129,15 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 		// Any start may be a restart, or a library may have sent its first attempt through another router.
 		IsRestart: true,
 	})
-	r.anonymous = r.newPool(credentials{})
-	r.pools.Store(&poolSet{"": {r.anonymous}})
-	r.forwarder.userGateways = []*userGateway{r.anonymous.userGateway}
+	r.logins.Store(&loginSet{"": {r.newLogin(credentials{})}})
 	r.contact.Store(new(contact))
 	if previous != nil {
 		r.contact.Store(&contact{previous.offer.Contact, previous.offer.SealedContact})
 		r.discardClients = []func(){previous.discardInput}
 	}
 	loop.Start(r)
-	go r.anonymous.selectNodes(nil)
-	go r.closeIdlePools()
+	go r.pool.selectNodes()
+	go r.maintainLogins()
 	return r, nil
 }
 
@@ -145,6 +146,7 @@ func (*Router) Receive(api.NodeID, host.Channel, []byte) {}
 
 // Advance implements host.Machine.
 func (r *Router) Advance() host.Time {
+	r.publishState()
 	deadline := r.service.Advance()
 	r.server.FlushReplies()
 	return deadline
@@ -169,7 +171,7 @@ func (r *Router) runOnLoop(call func()) {
 	}
 }
 
-// wakeLoop has the user gateways look at their connections again.
+// wakeLoop has the forwarder look at its connections again.
 func (r *Router) wakeLoop() { r.loop.Post(func() {}) }
 
 func (r *Router) countEvent(name string) {
@@ -187,13 +189,9 @@ func (r *Router) getMaxInputAge() time.Duration {
 	return max(time.Duration(r.maxClientDelay.Load()), minClientDelay)
 }
 
-// describeProcess returns the section of INFO that names the node that gets the user's commands.
-func (r *Router) describeProcess(identity auth.Identity) string {
-	nodeName := ""
-	if p := r.getIdentityPool(identity); p != nil {
-		nodeName = getNodeName(p.getActiveNode())
-	}
-	return "\r\n# Router\r\nrouter_node:" + nodeName + "\r\n"
+// describeProcess returns the section of INFO that names the active node.
+func (r *Router) describeProcess(auth.Identity) string {
+	return "\r\n# Router\r\nrouter_node:" + getNodeName(r.pool.getActiveNode()) + "\r\n"
 }
 
 func getNodeName(n *nodeConnection) string {
@@ -203,35 +201,32 @@ func getNodeName(n *nodeConnection) string {
 	return n.status.Load().NodeName
 }
 
-func (r *Router) reportMove(p *pool, from, to *nodeConnection, reason string) {
-	if p.ctx.Err() != nil {
+func (r *Router) reportMove(from, to *nodeConnection, reason string) {
+	if r.ctx.Err() != nil {
 		return
 	}
 	r.metrics.moves.WithLabelValues(reason).Inc()
 	r.moveLog.Do(func() {
-		r.logger.Info("moved to another node", "user", p.login.user, "from", getNodeName(from), "to", getNodeName(to),
-			"reason", reason)
+		r.logger.Info("moved to another node", "from", getNodeName(from), "to", getNodeName(to), "reason", reason)
 	})
 }
 
-// reportDialFailure follows a failed dial of a pool that has no node.
-func (r *Router) reportDialFailure(p *pool, err error) {
-	p.recordFailure(err)
+// reportDialFailure follows a failed dial while the pool has no node.
+func (r *Router) reportDialFailure(err error) {
+	r.pool.recordFailure(err)
 	if r.service.GetState() == nil {
 		r.service.SetStartupWait(nil, "the router reaches no node: "+err.Error())
 	}
-	if hasCode(err, api.CodeNoAuth) {
-		r.runOnLoop(func() { r.revokePool(p) })
-	} else if p.ctx.Err() == nil {
+	if r.ctx.Err() == nil {
 		r.failureLog.Do(func() { r.logger.Warn("cannot reach a node; retrying", "error", err) })
 	}
 }
 
 // checkReadiness returns the reason why the router cannot serve both reads and writes, or nil.
 func (r *Router) checkReadiness() error {
-	node := r.anonymous.getActiveNode()
+	node := r.pool.getActiveNode()
 	if node == nil {
-		return fmt.Errorf("this router reaches no node: %w", *r.anonymous.lastFailure.Load())
+		return fmt.Errorf("this router reaches no node: %w", *r.pool.lastFailure.Load())
 	}
 	switch status := node.status.Load(); {
 	case !r.isServing.Load():

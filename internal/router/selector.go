@@ -12,7 +12,7 @@ import (
 )
 
 // A pool has one active node for the commands that need no leader, and for the others while it cannot reach the leader.
-// The pool also keeps authenticated connections to two standbys, so that a move costs no handshake. It moves at once
+// The pool also keeps links to two standbys, so that a move costs no handshake. It moves at once
 // when its node fails or loses a race of probes, and at a review when a standby is better.
 
 const (
@@ -55,7 +55,7 @@ type selector struct {
 	// dialing holds the addresses whose result has not been taken from dialed.
 	dialing map[string]bool
 	dialed  chan dialResult
-	// avoidedUntil is by node name. Pools do not share it, because a user's own load can make its probes lag.
+	// avoidedUntil is by node name.
 	avoidedUntil map[string]time.Time
 	// addressIndex is the position of the last dial in the router's addresses.
 	addressIndex                 int
@@ -76,12 +76,9 @@ func (p *pool) newSelector() *selector {
 	}
 }
 
-// selectNodes runs until the pool closes. first is its connection so far, or nil.
-func (p *pool) selectNodes(first *nodeConnection) {
+// selectNodes runs until the pool closes.
+func (p *pool) selectNodes() {
 	s := p.newSelector()
-	if first != nil {
-		s.standbys = append(s.standbys, first)
-	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for p.ctx.Err() == nil {
@@ -122,6 +119,7 @@ func (s *selector) addDialedNode(result dialResult) {
 		s.dialAt = time.Now().Add(reviewInterval)
 		return
 	}
+	result.node.isCandidate.Store(true)
 	s.standbys = append(s.standbys, result.node)
 	if s.active != nil && s.getRank(s.active) != rankHealthy {
 		s.reviewAt = time.Time{}
@@ -155,7 +153,7 @@ func (s *selector) moveTo(next *nodeConnection, reason string) {
 	} else {
 		s.standbys = append(s.standbys, previous)
 	}
-	s.router.reportMove(s.pool, previous, next, reason)
+	s.router.reportMove(previous, next, reason)
 }
 
 func (s *selector) getRank(n *nodeConnection) int {
@@ -250,7 +248,7 @@ func (s *selector) startDials() {
 func (s *selector) dialNode(address string) {
 	node, err := s.connectNode(s.ctx, address)
 	if err != nil && s.getActiveNode() == nil {
-		s.router.reportDialFailure(s.pool, err)
+		s.router.reportDialFailure(err)
 	}
 	s.dialed <- dialResult{address, node}
 }
@@ -271,7 +269,7 @@ func (s *selector) waitForProbeTime(timer *time.Timer) bool {
 		case <-current.ctx.Done():
 			return false
 		case <-timer.C:
-			return s.active != nil
+			return s.active != nil && s.active.isProbeDue()
 		case <-s.activity:
 		}
 	}
@@ -288,7 +286,7 @@ func (s *selector) leaveLaggingNode() {
 	ctx, cancel := context.WithTimeout(s.active.ctx, reviewInterval)
 	defer cancel()
 	index, isFaster := s.detector.FindFasterGateway(ctx, 0, len(nodes), func(ctx context.Context, index int) error {
-		// A node that is cut off wins by the probes of a pool without a login, which do not go to the leader.
+		// A node that is cut off wins by the probes of a router without a login, which do not go to the leader.
 		if ranks[index] == rankCutOff && ranks[0] != rankCutOff {
 			return errCutOff
 		}

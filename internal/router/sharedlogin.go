@@ -21,21 +21,21 @@ type sharedLogin struct {
 	ctx    context.Context
 	cancel func()
 	// accepted is the result of the last attempt that has succeeded.
-	accepted atomic.Pointer[pool]
+	accepted atomic.Pointer[login]
 	// sharedLogins.mutex guards waiterCount.
 	waiterCount int
 }
 
 // awaitAttempt returns the result of a call of attempt that begins after this one.
 func (s *sharedLogins) awaitAttempt(
-	ctx context.Context, login credentials, attempt func(context.Context, credentials) (*pool, error),
-) (*pool, error) {
-	shared := s.addWaiter(ctx, login)
-	defer s.removeWaiter(login)
+	ctx context.Context, given credentials, attempt func(context.Context, credentials) (*login, error),
+) (*login, error) {
+	shared := s.addWaiter(ctx, given)
+	defer s.removeWaiter(given)
 	err := shared.attempts.AwaitCall(ctx, func() error {
-		p, err := attempt(shared.ctx, login)
+		accepted, err := attempt(shared.ctx, given)
 		if err == nil {
-			shared.accepted.Store(p)
+			shared.accepted.Store(accepted)
 		}
 		return err
 	})
@@ -45,25 +45,25 @@ func (s *sharedLogins) awaitAttempt(
 	return shared.accepted.Load(), err
 }
 
-func (s *sharedLogins) addWaiter(ctx context.Context, login credentials) *sharedLogin {
+func (s *sharedLogins) addWaiter(ctx context.Context, given credentials) *sharedLogin {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	shared := s.logins[login]
+	shared := s.logins[given]
 	if shared == nil {
 		shared = &sharedLogin{}
 		shared.ctx, shared.cancel = context.WithCancel(context.WithoutCancel(ctx))
-		s.logins[login] = shared
+		s.logins[given] = shared
 	}
 	shared.waiterCount++
 	return shared
 }
 
-func (s *sharedLogins) removeWaiter(login credentials) {
+func (s *sharedLogins) removeWaiter(given credentials) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	shared := s.logins[login]
+	shared := s.logins[given]
 	if shared.waiterCount--; shared.waiterCount == 0 {
 		shared.cancel()
-		delete(s.logins, login)
+		delete(s.logins, given)
 	}
 }

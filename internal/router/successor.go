@@ -114,8 +114,8 @@ func (r *Router) offerSockets(channel *takeover.Channel, sockets *listeningSocke
 		Contact: contact.position, SealedContact: contact.sealed, BackupNodes: r.backupNodes.listEntries(),
 		ConnectionCount: sockets.limits.CountIdentified(),
 	}
-	for _, p := range r.pools.Load().listPools() {
-		offer.Logins = append(offer.Logins, p.exportLogin())
+	for _, l := range r.logins.Load().listLogins() {
+		offer.Logins = append(offer.Logins, l.exportLogin())
 	}
 	listeners := []int{takeover.GetDescriptor(sockets.successors), takeover.GetDescriptor(sockets.clients)}
 	if sockets.http != nil {
@@ -128,8 +128,8 @@ func (r *Router) offerSockets(channel *takeover.Channel, sockets *listeningSocke
 	return err
 }
 
-func (p *pool) exportLogin() takeover.Login {
-	return takeover.Login{User: p.login.user, Password: []byte(p.login.password)}
+func (l *login) exportLogin() takeover.Login {
+	return takeover.Login{User: l.credentials.user, Password: []byte(l.credentials.password)}
 }
 
 // exportConnections leaves the TLS connections in relay.
@@ -153,16 +153,13 @@ func (r *Router) exportConnections(channel *takeover.Channel, relay *takeover.Re
 			}
 		}()
 		isReleased := false
-		r.runOnLoop(func() {
-			l, _ := c.Session.Attachment.(*userGateway)
-			isReleased = l == nil || l.gateway.ReleaseSession(c.Session)
-		})
+		r.runOnLoop(func() { isReleased = r.forwarder.gateway.ReleaseSession(c.Session) })
 		if !isReleased {
 			return errUnorderedSession
 		}
 		message := takeover.Connection{ConnectionState: c.ConnectionState}
-		if p := r.getIdentityPool(c.Identity); p != nil {
-			message.Login = p.exportLogin()
+		if l := r.getIdentityLogin(c.Identity); l != nil {
+			message.Login = l.exportLogin()
 		}
 		send := func(descriptor int) error { return channel.Send(message, descriptor) }
 		if c.PlainText != nil {

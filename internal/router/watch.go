@@ -20,7 +20,7 @@ const (
 )
 
 type watchKey struct {
-	pool *pool
+	login *login
 	// table is empty for every table.
 	table string
 }
@@ -84,11 +84,11 @@ func (f *feed) joinWatch(key watchKey, after api.Position) *watch {
 }
 
 func (f *feed) runWatch(key watchKey, w *watch) {
-	ctx := fairshare.WithOwner(key.pool.ctx, fairshare.Owner{User: key.pool.login.user})
+	ctx := fairshare.WithOwner(key.login.ctx, fairshare.Owner{User: key.login.credentials.user})
 	ctx, turn := fairshare.WithTurn(ctx, f.discardQueue)
 	request := api.ChangesRequest{After: w.start, Table: key.table, Limit: api.DefaultPageLimit, Block: watchBlock}
 	for hasEnded := false; !hasEnded; {
-		page, err := f.fetchPage(ctx, key.pool, request)
+		page, err := f.fetchPage(ctx, key.login, request)
 		turn.Release()
 		hasEnded = f.watches.advanceWatch(key, page, err)
 		request.After = page.Next

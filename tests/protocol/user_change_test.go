@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -103,45 +102,29 @@ func startProxiedNode(t *testing.T) (direct *rawConnection, proxy *delayingProxy
 }
 
 func TestUnknownWriteDoesNotFollowALaterUsersWrite(t *testing.T) {
-	direct, proxy, router := startProxiedNode(t)
-	dialAsUser(t, router, "root").requireSuccess("PING")
-	connection := dialAsUser(t, router, "app")
-	getValue := func() string { return direct.requireSuccess("GET bookings k").GetField("value").GetText() }
+	for name, isDropped := range map[string]bool{"valid user": false, "dropped user": true} {
+		t.Run(name, func(t *testing.T) {
+			direct, proxy, router := startProxiedNode(t)
+			dialAsUser(t, router, "root").requireSuccess("PING")
+			connection := dialAsUser(t, router, "app")
+			connection.requireSuccess("PUT bookings k initial")
+			releaseWrite := proxy.delayText("earlier")
+			connection.sendLine("PUT bookings k earlier")
+			if isDropped {
+				time.Sleep(300 * time.Millisecond) // The router sends the write meanwhile.
+				direct.requireSuccess(`ADMIN user.drop '{"name": "app"}'`)
+			}
+			require.Regexp(t, "^UNKNOWN", connection.readReply().GetText())
 
-	connection.requireSuccess("PUT bookings k initial")
-	releaseWrite, releaseLogins := proxy.delayText("earlier"), proxy.delayText("\r\napp\r\n")
-	require.Regexp(t, "^UNKNOWN", connection.runLine("PUT bookings k earlier").GetText())
-	connection.requireSuccess("AUTH root secret")
-	require.Regexp(t, "^REFUSED .*before its last login", connection.runLine("PUT bookings k later").GetText())
-	releaseWrite()
-	require.Eventually(t, func() bool { return getValue() == "earlier" }, waitTimeout, pollInterval)
-	releaseLogins()
-	require.Eventually(t, func() bool {
-		return connection.runLine("PUT bookings k later").GetField("position").GetText() != ""
-	}, waitTimeout, pollInterval)
-	require.Equal(t, "later", getValue())
-}
-
-func TestUserChangeAwayFromARevokedUserEndsTheConnection(t *testing.T) {
-	direct, proxy, router := startProxiedNode(t)
-	connection := dialAsUser(t, router, "app")
-	connection.requireSuccess("PUT bookings k initial")
-	releaseWrite := proxy.delayText("earlier")
-	connection.sendLine("PUT bookings k earlier")
-	time.Sleep(300 * time.Millisecond) // The router sends the write meanwhile.
-	direct.requireSuccess(`ADMIN user.drop '{"name": "app"}'`)
-	require.Regexp(t, "^UNKNOWN", connection.readReply().GetText())
-
-	connection.requireSuccess("AUTH root secret")
-	require.Regexp(t, "^REFUSED .*before its last login", connection.runLine("PUT bookings refused v").GetText())
-	_, err := connection.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
-
-	dialAsUser(t, router, "root").requireSuccess("PUT bookings k later")
-	releaseWrite()
-	time.Sleep(300 * time.Millisecond) // A node that accepted the delayed write would commit it meanwhile.
-	require.Equal(t, "later", direct.requireSuccess("GET bookings k").GetField("value").GetText())
-	require.Empty(t, direct.requireSuccess("GET bookings refused").GetField("value").GetText())
+			connection.requireSuccess("AUTH root secret")
+			require.Eventually(t, func() bool {
+				return connection.runLine("PUT bookings k later").GetField("position").GetText() != ""
+			}, waitTimeout, pollInterval)
+			releaseWrite()
+			time.Sleep(300 * time.Millisecond) // A node that accepted the delayed write would commit it meanwhile.
+			require.Equal(t, "later", direct.requireSuccess("GET bookings k").GetField("value").GetText())
+		})
+	}
 }
 
 func TestRouterWritesThroughItsSeedIfTheLeadersAddressIsUnreachable(t *testing.T) {

@@ -32,9 +32,9 @@ const RouterStreamTimeout = 10 * time.Second
 
 // StreamID identifies a stream.
 type StreamID struct {
-	// Router is 0 for a node's gateway. Otherwise it stands for one user at one router.
+	// Router is 0 for a node's gateway. Otherwise it stands for a router's.
 	Router uint64
-	// Run is metadata.View.Run of a node's process.
+	// Run is metadata.View.Run of a node's process, or metadata.SharedRouterRun.
 	Run    uint64
 	Number uint64
 }

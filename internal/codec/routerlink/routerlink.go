@@ -1,8 +1,12 @@
 // Package routerlink defines the protocol between a router and a data node. A link is a client connection that has sent
-// ROUTER, and has the rights of the user who has logged in there. So a router needs no credentials of its own.
+// ROUTER. It carries a session for each login of the router's clients, and each request has the rights of its session.
+// So a router needs no credentials of its own, and one link serves all of its users. See journal/shared-links.md.
 //
-//	ROUTER max_cluster_version router_id [release]      answered with +OK, after which both sides send only messages
+//	ROUTER max_cluster_version router_id release SHARED      answered with +OK, after which both sides send only messages
 //	message = length:u32 kind tag:u64 body[length]
+//
+// A router of release 0.4.0 omits SHARED, and opens links for each user after AUTH. Such a link has no sessions, and
+// its KindState has a whole metadata.State.
 package routerlink
 
 import (
@@ -20,6 +24,9 @@ import (
 // CommandName starts a link, whose messages have the formats of the cluster's version.
 const CommandName = "ROUTER"
 
+// SharedArgument is the last argument of CommandName.
+const SharedArgument = "SHARED"
+
 // Version is the first argument of CommandName in this release.
 var Version = strconv.Itoa(api.GetRelease().MaxClusterVersion)
 
@@ -30,19 +37,29 @@ type Kind uint8
 
 // Kinds, each with the body from the router and the body from the node. An answer repeats the tag.
 const (
-	// KindBatch has a forward.RequestBatch for the leader, or a forward.ReplyBatch from it, and no tag.
+	// KindBatch has a forward.RequestBatch for the leader, or a forward.ReplyBatch from it, and no tag. The Credential of
+	// a request is the ID of its session.
 	KindBatch Kind = iota
 	// KindLocalRead has the same with one read for the node's own store. An empty answer leaves the read to the leader.
 	// From api.ClusterVersion5 on, so does a Dependent error, which adds that the node may serve the snapshot later.
 	KindLocalRead
 	// KindStatus has a StatusQuery, or a Status, in JSON. It needs no login.
 	KindStatus
-	// KindProbe has the leader check the link's user. The answer is empty, or the text of an api.Error.
+	// KindProbe makes a round trip to the leader, which checks the session whose ID is the body, unless that is empty. The
+	// answer is empty, or the text of an api.Error.
 	KindProbe
-	// KindState has the user's part of each new metadata.State in JSON. Only the node sends it.
+	// KindState has an Update in JSON. Only the node sends it.
 	KindState
 	// KindEpochCheck has a forward.EpochCheck, and no tag.
 	KindEpochCheck
+	// KindLogin has a Login, or a LoginResult, in JSON. It verifies a password, and opens no session.
+	KindLogin
+	// KindSession opens the session whose ID is the tag, with a Session in JSON. An empty body closes it. It has no
+	// answer, and applies to the messages that follow it.
+	KindSession
+	// KindSubscribe follows the sessions that the router has at the link's start, and starts the Updates. Its tag is the
+	// sum of the digests of the tables and the rights that the router has. It has no body.
+	KindSubscribe
 	kindCount
 )
 
@@ -62,6 +79,8 @@ type Status struct {
 	IsLeader bool   `json:"is_leader"`
 	// IsAuthorized says that the link may send requests.
 	IsAuthorized bool `json:"is_authorized"`
+	// AdmitsAnonymous says that it may send them without a session.
+	AdmitsAnonymous bool `json:"admits_anonymous,omitempty"`
 	// HasContact says that the node reaches a leader. Contact is then a recent end of its log.
 	HasContact bool         `json:"has_contact"`
 	Contact    api.Position `json:"contact"`

@@ -46,3 +46,10 @@ func (b *Budget) GetTotal() int {
 	defer b.mutex.Unlock()
 	return b.held.total
 }
+
+// GetUserTotal returns the amount that user holds.
+func (b *Budget) GetUserTotal(user string) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.held.byUser[user]
+}

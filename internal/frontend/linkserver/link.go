@@ -14,7 +14,6 @@ import (
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
-	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -23,9 +22,8 @@ const (
 	// linkBudgetBytes bounds the messages of all links that are being read or wait for the leader, with the replies
 	// that they allow.
 	linkBudgetBytes = 512 << 20
-	// smallMessageBytes fits a status query. A larger message needs a login, and a share of the budget.
+	// smallMessageBytes fits a status query, a login or a session. A larger message needs a login, and a share of the budget.
 	smallMessageBytes = 512
-	maxLinkProbeCount = 64
 	// readTimeout bounds the wait for one message. A router sends status queries more often.
 	readTimeout  = 30 * time.Second
 	pollInterval = 2 * time.Millisecond
@@ -37,13 +35,21 @@ type link struct {
 	server     *Server
 	accepted   *clientlistener.Conn
 	connection Conn
-	identity   auth.Identity
-	owner      fairshare.Owner
-	release    api.Release
-	// router is forward.StreamID.Router. It depends on the user, so no other user can replace the link's streams.
-	router     uint64
-	probeCount atomic.Int32
-	access     linkAccess
+	// identity is the connection's login. isShared says that the link has sessions instead.
+	identity auth.Identity
+	isShared bool
+	// owner is charged for the link's messages, and belongs to its goroutine.
+	owner   fairshare.Owner
+	release api.Release
+	// router is forward.StreamID.Router. It is a digest of the router's secret ID, so nobody else can replace the link's
+	// streams or end its report.
+	router                 uint64
+	probeCount, loginCount atomic.Int32
+	sessions               sessionTable
+	// subscription belongs to the loop, which sets isAuthorized while any of its sessions is valid.
+	subscription subscription
+	isAuthorized atomic.Bool
+	access       linkAccess
 	// stream is nil until the first batch.
 	stream *routerStream
 	output linkOutput
@@ -51,7 +57,7 @@ type link struct {
 
 func (l *link) register() {
 	l.server.open[l] = true
-	l.sendState(l.server.service.GetState(), map[string][]byte{})
+	l.sendState(l.server.view.State, true)
 }
 
 func (l *link) unregister() { delete(l.server.open, l) }
@@ -67,6 +73,11 @@ func (l *link) readMessages() error {
 		if err != nil {
 			return err
 		}
+		if header.Kind != routerlink.KindSession || len(l.sessions.changes) >= maxChangeCount {
+			if err := l.publishSessions(); err != nil {
+				return err
+			}
+		}
 		if err := l.checkHeader(header); err != nil {
 			return err
 		}
@@ -80,6 +91,9 @@ func (l *link) readMessages() error {
 func (l *link) reportProgress() { l.enqueue(routerlink.KindProbe, routerlink.ProgressTag, nil) }
 
 func (l *link) readMessage(reader *bufio.Reader, header routerlink.Header) error {
+	if budget := &l.server.budget; budget.GetTotal() > budget.Limit/2 && budget.GetUserTotal(l.owner.User) > budget.Limit/4 {
+		l.changeOwner()
+	}
 	if header.BodyBytes > smallMessageBytes {
 		if err := l.reserveBytes(header.BodyBytes); err != nil {
 			return err
@@ -100,7 +114,13 @@ func (l *link) readMessage(reader *bufio.Reader, header routerlink.Header) error
 	case routerlink.KindEpochCheck:
 		return l.answerEpochQuery(body)
 	case routerlink.KindProbe:
-		l.startProbe(header.Tag)
+		return l.startProbe(header, body)
+	case routerlink.KindLogin:
+		return l.startLogin(header, body)
+	case routerlink.KindSession:
+		return l.changeSession(header.Tag, body)
+	case routerlink.KindSubscribe:
+		l.runOnLoop(func() { l.subscribe(header.Tag) })
 		return nil
 	default:
 		return fmt.Errorf("a router cannot send a message of kind %d", header.Kind)
@@ -143,21 +163,4 @@ func (l *link) runOnLoop(call func()) {
 	case <-done:
 	case <-l.server.service.GetAbortContext().Done():
 	}
-}
-
-func (l *link) startProbe(tag uint64) {
-	if l.probeCount.Load() >= maxLinkProbeCount {
-		l.enqueue(routerlink.KindProbe, tag, []byte(errLinkOverload.FormatReply()))
-		return
-	}
-	l.probeCount.Add(1)
-	go func() {
-		defer l.probeCount.Add(-1)
-		request := api.Request{Kind: api.KindPosition, User: l.identity.Name, Credential: l.identity.GetCredential()}
-		var answer []byte
-		if _, err := l.server.backend.Execute(l.accepted.Context, &request); err != nil {
-			answer = []byte(service.ConvertError(err).FormatReply())
-		}
-		l.enqueue(routerlink.KindProbe, tag, answer)
-	}()
 }

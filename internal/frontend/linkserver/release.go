@@ -3,11 +3,9 @@ package linkserver
 import (
 	"fmt"
 	"maps"
-	"net"
 	"regexp"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -32,37 +30,9 @@ func parseRouterRelease(arguments [][]byte) (release api.Release, err error) {
 	return release, nil
 }
 
-// routerReleases counts the open links by their routers' address and release. The zero value is ready.
-type routerReleases struct {
-	mutex      sync.Mutex
-	linkCounts map[api.RouterRelease]int
-}
-
-func (r *routerReleases) addLink(remote net.Addr, release api.Release) (removeLink func()) {
-	router := api.RouterRelease{Release: release}
-	router.Address, _, _ = net.SplitHostPort(remote.String()) // It stays empty for an address without a port.
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.linkCounts == nil {
-		r.linkCounts = map[api.RouterRelease]int{}
-	}
-	r.linkCounts[router]++
-	return func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.linkCounts[router]--
-		if r.linkCounts[router] == 0 {
-			delete(r.linkCounts, router)
-		}
-	}
-}
-
 // ListRouters returns the routers that have a link to this node, the earliest releases first.
 func (s *Server) ListRouters() []api.RouterRelease {
-	releases := &s.releases
-	releases.mutex.Lock()
-	routers := slices.Collect(maps.Keys(releases.linkCounts))
-	releases.mutex.Unlock()
+	routers := slices.Collect(maps.Keys(s.releases.listCounts()))
 	slices.SortFunc(routers, func(left, right api.RouterRelease) int {
 		return left.MaxClusterVersion - right.MaxClusterVersion
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/nodebackend"
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/host"
@@ -16,10 +17,10 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// A node checks a router's batch on the link's goroutine, gives it the link's user, and passes it to the leader, which
-// is normally the node itself. The leader checks that user's rights as it does for a node's batch. The fields that
-// remain the router's, such as the fingerprint and the contact, decide only the outcomes of that user's own request
-// IDs.
+// A node checks a router's batch on the link's goroutine, gives each request the user of its session, and passes it to
+// the leader, which is normally the node itself. The leader checks that user's rights as it does for a node's batch. The
+// fields that remain the router's, such as the fingerprint and the contact, decide only the outcomes of that user's own
+// request IDs.
 
 // decodedRequestBytes and decodedOperationBytes approximate the leader's memory beyond the encoded batch.
 const decodedRequestBytes, decodedOperationBytes = 512, 128
@@ -28,7 +29,7 @@ const decodedRequestBytes, decodedOperationBytes = 512, 128
 // others costs less than 1/decodeSpeedFactor of reading one.
 const maxUnpacedExpansion, decodeSpeedFactor = 16, 4
 
-// decodeBatch returns a batch of the link's user, for which it has reserved weight bytes of the budget. That excludes
+// decodeBatch returns a checked batch, for which it has reserved weight bytes of the budget. That excludes
 // byte limit, the size of the replies.
 func (l *link) decodeBatch(body []byte) (batch forward.RequestBatch, weight, byteLimit int, err error) {
 	requestCount, operationCount, err := forward.CountRequests(body)
@@ -56,13 +57,20 @@ func (l *link) checkBatch(batch *forward.RequestBatch) (byteLimit int, err error
 	if !l.waitUntil(func() bool { return l.server.service.GetState().Version >= batch.StateVersion }) {
 		return 0, nodebackend.ErrStateLag
 	}
+	if err := cmp.Or(l.awaitSessions(batch), l.checkMirroredWrites(batch.MirroredWrites)); err != nil {
+		return 0, err
+	}
 	batch.Stream = forward.StreamID{Router: l.router, Number: batch.Stream.Number}
-	credential := l.identity.GetCredential()
+	if l.isShared {
+		batch.Stream.Run = metadata.SharedRouterRun
+	}
 	for i := range batch.Requests {
 		request := &batch.Requests[i]
-		request.User = l.identity.Name
-		request.Credential = credential
-		request.Author = nil
+		if !usesInternalTable(request) {
+			l.assignUser(request)
+		} else if err := l.assignReportUser(request); err != nil {
+			return 0, err
+		}
 		if err := l.checkRequest(request); err != nil {
 			return 0, err
 		}
@@ -79,8 +87,6 @@ func (l *link) checkRequest(request *api.Request) error {
 		return errors.New("a request's reply byte limit is missing or unexpected")
 	case !request.Kind.IsRead() && request.Consistency != api.Linearizable:
 		return errors.New("only a read has a consistency level")
-	case usesInternalTable(request) && !metadata.IsOwnReport(request):
-		return errors.New("a request uses an internal table")
 	case request.Kind != api.KindWrite:
 		return nil
 	case request.Fingerprint == 0:
@@ -88,7 +94,7 @@ func (l *link) checkRequest(request *api.Request) error {
 	}
 	err := cmp.Or(service.CheckOperations(request.Operations, true), storedvalue.CheckSizes(request.Operations))
 	if err == nil {
-		err = l.paceDecoding(request.Operations)
+		err = l.paceDecoding(request.User, request.Operations)
 	}
 	if err != nil {
 		return err
@@ -102,13 +108,13 @@ func (l *link) checkRequest(request *api.Request) error {
 
 // paceDecoding charges the user's input pace for the bytes that values expand to beyond maxUnpacedExpansion, because a
 // frame of 100 bytes can state 1 MiB.
-func (l *link) paceDecoding(operations []api.Operation) error {
+func (l *link) paceDecoding(user string, operations []api.Operation) error {
 	byteCount := 0
 	for i := range operations {
 		stored := operations[i].Value
 		byteCount += max(storedvalue.GetSize(stored)-maxUnpacedExpansion*len(stored), 0)
 	}
-	return l.connection.PaceInput(byteCount / decodeSpeedFactor)
+	return l.connection.PaceInput(user, byteCount/decodeSpeedFactor)
 }
 
 // usesInternalTable matters in a cluster without users, whose leader checks no right.
@@ -123,7 +129,7 @@ func usesInternalTable(request *api.Request) bool {
 
 func (l *link) forwardBatch(body []byte) error {
 	s := l.server
-	if l.stream == nil && !l.joinStream() {
+	if l.stream == nil && !l.joinStream() && (!l.changeOwner() || !l.joinStream()) {
 		return errLinkOverload
 	}
 	batch, weight, byteLimit, err := l.decodeBatch(body)
@@ -131,8 +137,9 @@ func (l *link) forwardBatch(body []byte) error {
 		return err
 	}
 	// checkBatch has replaced the stream, each request's user and credential, and the values that fail to decode.
-	byteCount := len(body) + binary.MaxVarintLen64 + len(batch.Requests)*(len(l.identity.Name)+2*binary.MaxVarintLen64)
+	byteCount := len(body) + 2*binary.MaxVarintLen64
 	for i := range batch.Requests {
+		byteCount += len(batch.Requests[i].User) + 2*binary.MaxVarintLen64
 		byteCount += len(batch.Requests[i].Operations) * storedvalue.MaxReplacementGrowth
 	}
 	if byteCount > host.MaxMessageBytes {
@@ -163,14 +170,15 @@ func (l *link) startLocalRead(tag uint64, body []byte) error {
 		return errors.New("a local read must be one request that needs no leader")
 	}
 	request := &batch.Requests[0]
-	if auth.CheckRequest(s.service.GetState(), request) != nil || !s.budget.TryAcquire(l.owner, weight, 0) {
+	owner := fairshare.Owner{User: request.User, Address: l.owner.Address}
+	if auth.CheckRequest(s.service.GetState(), request) != nil || !s.budget.TryAcquire(owner, weight, 0) {
 		l.enqueue(routerlink.KindLocalRead, tag, nil)
 		return nil
 	}
 	s.backend.ReadLocal(request, func(response api.Response, isServed bool) {
 		response.Kind = request.Kind
 		s.service.Post(func() {
-			l.releaseBytes(weight)
+			s.budget.Release(owner, weight)
 			var answer []byte
 			state := s.service.GetState()
 			// A router of an earlier version would pass a Dependent error to its client, instead of asking the leader.

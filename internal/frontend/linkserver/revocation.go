@@ -2,6 +2,7 @@ package linkserver
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,13 +13,13 @@ import (
 	"github.com/tervola/quorate/internal/scope"
 )
 
-// A router cannot replace a link whose login has ended, and a logged write must still get its receipt. So such a link
-// passes through three phases:
+// A router cannot replace a link whose last login has ended, and a logged write must still get its receipt. So such a
+// link passes through three phases:
 //
 //  1. For revokedLinkTimeout it works as before, and the leader denies the requests that were in transit.
 //  2. While the leader owes its stream a response, it may send batches, which keep that stream open. The leader gets
 //     them without their reads, and any other request ends the link.
-//  3. It may send only status queries, like a link that never had a login.
+//  3. It may send only status queries and what a login needs, like a link that never had one.
 
 const (
 	// revokedLinkTimeout lets a router receive the login's last replies, and learn of the revocation.
@@ -43,8 +44,10 @@ type linkAccess struct {
 // checkHeader returns an error if the link may not send the message that starts with header.
 func (l *link) checkHeader(header routerlink.Header) error {
 	a, now := &l.access, l.server.getTime()
-	_, accessErr := l.server.service.GetAccess(l.identity)
-	if accessErr == nil {
+	if header.Kind >= routerlink.KindLogin && !l.isShared {
+		return fmt.Errorf("a link without %s cannot send a message of kind %d", routerlink.SharedArgument, header.Kind)
+	}
+	if l.isAuthorized.Load() {
 		a.authorizedAt = now
 	}
 	if a.unansweredCount.Load() > 0 {
@@ -56,9 +59,11 @@ func (l *link) checkHeader(header routerlink.Header) error {
 	switch {
 	case !isRestricted:
 	case header.Kind == routerlink.KindStatus && header.BodyBytes <= smallMessageBytes:
+	case (header.Kind >= routerlink.KindLogin || (header.Kind == routerlink.KindProbe && l.isShared)) &&
+		header.BodyBytes <= smallMessageBytes:
 	case header.Kind == routerlink.KindBatch && isAwaiting:
 	default:
-		return accessErr
+		return errNoSession
 	}
 	return nil
 }

@@ -14,6 +14,10 @@ import (
 // the position encrypted, and sends it back to any node. The key comes from a user's salted password hash, which all
 // members hold and no client does.
 
+// maxSealingUserCount bounds the work for a contact that anybody can send. The first user seals, and only the creation of
+// that many others between two queries hides it.
+const maxSealingUserCount = 256
+
 func newContactCipher(passwordHash string) cipher.AEAD {
 	key := sha256.Sum256([]byte("sealed contact " + passwordHash))
 	block, _ := aes.NewCipher(key[:])              // The key size is valid.
@@ -32,7 +36,7 @@ func sealContact(state *metadata.State, contact api.Position) []byte {
 
 // openContact returns zero unless sealed is a result of sealContact with the key of a current user.
 func openContact(state *metadata.State, sealed []byte) api.Position {
-	for i := 0; i < len(state.Users) && len(sealed) > 0; i++ {
+	for i := 0; i < min(len(state.Users), maxSealingUserCount) && len(sealed) > 0; i++ {
 		for _, hash := range state.Users[i].ListPasswordHashes() {
 			plaintext, err := newContactCipher(hash).Open(nil, nil, sealed, nil)
 			if err == nil {

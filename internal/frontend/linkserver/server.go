@@ -2,9 +2,10 @@
 // as a RESP connection, and carries the batches that a router's gateway has built. Those bypass the node's own gateway
 // and admission, because the router has already applied both.
 //
-// Any client can open a link, so nothing in it is trusted. link.go reads its messages, requests.go checks its
-// requests, streams.go accounts for what the leader holds of them, state.go tells it about the cluster,
-// output.go writes to it, and revocation.go restricts it once its login has ended.
+// Any client can open a link, so nothing in it is trusted. link.go reads its messages, logins.go and sessions.go
+// establish its users, requests.go checks its requests, streams.go accounts for what the leader holds of them, state.go
+// and catalog.go tell it about the cluster, output.go writes to it, and revocation.go restricts it once its logins have
+// ended.
 package linkserver
 
 import (
@@ -13,6 +14,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +36,8 @@ type Config struct {
 	// SendRequests passes a router's batch to the leader, from any goroutine, and takes ownership of it. byteCount
 	// bounds its encoded size.
 	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
+	// Propose commits the key of the login tokens, and may block. If it is nil, the cluster gets none from this node.
+	Propose func(metadata.Command) error
 	// MaxUnstampedWait is for routerlink.Status.
 	MaxUnstampedWait time.Duration
 }
@@ -47,8 +51,8 @@ type Conn interface {
 	Send(data []byte)
 	// WaitForOutput blocks while the router has left too much unread.
 	WaitForOutput()
-	// PaceInput charges byteCount to the user's pace for large input, and may block.
-	PaceInput(byteCount int) error
+	// PaceInput charges byteCount to user's pace for large input, and may block.
+	PaceInput(user string, byteCount int) error
 	// Abort makes all reads and writes fail.
 	Abort()
 }
@@ -59,11 +63,14 @@ var ErrNoRouter = fmt.Errorf("%s is for routers, which connect to data nodes", r
 // Server serves the links. SetView and ExpireStreams run on the service's loop; the other methods are safe on any
 // goroutine.
 type Server struct {
-	config   Config
-	service  *service.Service
-	backend  *nodebackend.Backend
-	releases routerReleases
-	budget   fairshare.Budget
+	config  Config
+	service *service.Service
+	backend *nodebackend.Backend
+	// releases counts the open links, and logins their sessions.
+	releases       counter[api.RouterRelease]
+	logins         counter[Login]
+	isProposingKey atomic.Bool
+	budget         fairshare.Budget
 	// getTime is the clock of linkAccess.
 	getTime func() time.Time
 
@@ -80,7 +87,8 @@ type Server struct {
 	open     map[*link]bool
 	expireAt host.Time
 	// view is the last of SetView.
-	view metadata.View
+	view    metadata.View
+	catalog catalog
 }
 
 // New returns a Server for the results of nodebackend.New.
@@ -98,8 +106,9 @@ func New(clientService *service.Service, backend *nodebackend.Backend, config Co
 func (s *Server) ServeLink(
 	accepted *clientlistener.Conn, identity auth.Identity, arguments [][]byte, upgrade func() Conn,
 ) error {
+	isShared := len(arguments) == 4 && string(arguments[3]) == routerlink.SharedArgument
 	switch {
-	case len(arguments) < 2 || len(arguments) > 3:
+	case len(arguments) < 2 || (len(arguments) > 3 && !isShared):
 		return ErrNoRouter
 	case s.service.GetState() == nil:
 		return s.service.GetStartupRefusal()
@@ -108,11 +117,15 @@ func (s *Server) ServeLink(
 	if err = cmp.Or(err, release.CheckClusterVersion(s.service.GetState().GetClusterVersion())); err != nil {
 		return err
 	}
-	defer s.releases.addLink(accepted.RemoteAddr(), release)()
+	router := api.RouterRelease{Release: release}
+	router.Address, _, _ = net.SplitHostPort(accepted.RemoteAddr().String()) // It stays empty without a port.
+	s.releases.addCount(router, 1)
+	defer s.releases.addCount(router, -1)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", identity.Name, arguments[1]))
 	l := &link{
 		server: s, accepted: accepted, identity: identity, owner: accepted.GetOwner(), release: release,
 		router: max(binary.LittleEndian.Uint64(digest[:]), 1), connection: upgrade(),
+		isShared: isShared, sessions: newSessionTable(identity), subscription: newSubscription(identity),
 	}
 	l.output.wakeup = make(chan struct{}, 1)
 	var writer sync.WaitGroup
@@ -121,6 +134,9 @@ func (s *Server) ServeLink(
 	err = l.readMessages()
 	s.service.Post(l.unregister)
 	l.leaveStream()
+	for id := range l.sessions.open {
+		l.closeSession(id)
+	}
 	l.output.close()
 	writer.Wait()
 	s.service.GetLogger().Debug("a router's link has ended", "user", identity.Name, "error", err)

@@ -13,33 +13,29 @@ import (
 // publishState runs on the loop. output.go explains why a router has a state before any reply that depends on it.
 func (s *Server) publishState(previous, state *metadata.State) {
 	hasSameLeader := previous != nil && previous.Epoch == state.Epoch && previous.Leader == state.Leader
-	if hasSameLeader && previous.Version >= state.Version-state.GrantUpdateCount {
+	if hasSameLeader && state.GrantUpdateCount > 0 && previous.Version >= state.Version-state.GrantUpdateCount {
 		return
 	}
-	encodedByUser := map[string][]byte{}
+	s.catalog = newCatalog(&s.catalog, previous, state)
 	for l := range s.open {
-		l.sendState(state, encodedByUser)
+		l.sendState(state, l.hasChangedUser())
 	}
 }
 
-func (l *link) sendState(state *metadata.State, encodedByUser map[string][]byte) {
-	if !l.release.Supports(state.GetClusterVersion()) {
+func (l *link) sendState(state *metadata.State, mayHaveNewRights bool) {
+	switch {
+	case !l.release.Supports(state.GetClusterVersion()):
 		l.connection.Abort()
-		return
+	case l.isShared:
+		l.sendUpdate(mayHaveNewRights)
+	default:
+		l.sendWholeState(state)
 	}
-	if l.server.service.GetAuthenticator().CheckIdentity(state, l.identity) != nil {
-		return
-	}
-	user := l.identity.Name
-	if encodedByUser[user] == nil {
-		encodedByUser[user], _ = json.Marshal(selectRouterState(state, user)) // The control plane stores it as JSON too.
-	}
-	l.enqueue(routerlink.KindState, 0, encodedByUser[user])
 }
 
-// selectRouterState returns what a gateway needs of state: the rights of user, the tables that it may read, and as
-// Losses only the reports that are awaited from that user's routers.
-func selectRouterState(state *metadata.State, user string) *metadata.State {
+// selectClusterState returns what a gateway needs of state beside the catalog. Its Losses are only the reports that are
+// awaited from the link's router.
+func (l *link) selectClusterState(state *metadata.State) *metadata.State {
 	selected := &metadata.State{
 		Version: state.Version, GrantUpdateCount: state.GrantUpdateCount, Epoch: state.Epoch, Leader: state.Leader,
 		RemovedNames: state.RemovedNames, ClusterVersion: state.ClusterVersion, MembershipVersion: state.MembershipVersion,
@@ -52,19 +48,8 @@ func selectRouterState(state *metadata.State, user string) *metadata.State {
 		})
 	}
 	for _, reporter := range state.ListReporters() {
-		if reporter.Router != 0 && reporter.User == user {
+		if reporter.Router == l.router {
 			selected.Losses = append(selected.Losses, metadata.Loss{Gateways: []metadata.Gateway{reporter}})
-		}
-	}
-	if own := state.FindUser(user); own != nil {
-		selected.Users = []metadata.User{{Name: own.Name, Rights: own.Rights}}
-	}
-	for _, table := range state.Tables {
-		if auth.Authorize(state, user, auth.Read, table.Name) == nil {
-			selected.Tables = append(selected.Tables, metadata.Table{
-				ID: table.ID, Name: table.Name, DictionaryMode: table.DictionaryMode, Dictionaries: table.Dictionaries,
-				ReplacesAfter: table.ReplacesAfter,
-			})
 		}
 	}
 	return selected
@@ -104,9 +89,10 @@ func (l *link) describeStatus(query *routerlink.StatusQuery) *routerlink.Status 
 	state, stats := s.service.GetState(), s.service.GetStats()
 	status := &routerlink.Status{
 		NodeName: state.GetNodeName(stats.Self), IsLeader: state.Leader == stats.Self,
-		IsAuthorized: s.service.GetAuthenticator().CheckIdentity(state, l.identity) == nil,
-		HasContact:   s.backend.IsFollowingLeader(),
-		WriteOutage:  stats.Leader.WriteOutage, MaxClientDelay: s.backend.GetMaxInputAge(),
+		IsAuthorized:    l.isAuthorized.Load(),
+		AdmitsAnonymous: s.service.GetAuthenticator().CheckIdentity(state, auth.Identity{}) == nil,
+		HasContact:      s.backend.IsFollowingLeader(),
+		WriteOutage:     stats.Leader.WriteOutage, MaxClientDelay: s.backend.GetMaxInputAge(),
 		MaxUnstampedWait: s.config.MaxUnstampedWait,
 	}
 	if status.IsAuthorized {

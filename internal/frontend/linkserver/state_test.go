@@ -19,6 +19,6 @@ func TestRouterGetsThePeerHostInPlaceOfAWildcard(t *testing.T) {
 	} {
 		state := new(metadata.State)
 		state.Members = []metadata.Member{{PeerAddress: test.peerAddress, ClientAddress: test.clientAddress}}
-		require.Equal(t, test.expected, selectRouterState(state, "").Members[0].ClientAddress)
+		require.Equal(t, test.expected, new(link).selectClusterState(state).Members[0].ClientAddress)
 	}
 }

@@ -1,6 +1,7 @@
 package respserver
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -40,6 +41,8 @@ func newInputQueues() inputQueues {
 type inputPacer struct {
 	// unpacedBytes have been read since the last wait. It is negative while bytes of paceGrowth have yet to be read.
 	unpacedBytes int
+	// user, unless empty, is charged by waitForSlot in place of the connection's. A router's link has many.
+	user string
 }
 
 // paceRead follows a read of byteCount bytes. It fails only if ctx has ended.
@@ -54,7 +57,9 @@ func (p *inputPacer) paceRead(ctx context.Context, c *connection, byteCount int)
 // waitForSlot leaves the slot taken for the time of unpacedBytes, unless they are below minPacedInputBytes.
 func (p *inputPacer) waitForSlot(ctx context.Context, c *connection) error {
 	c.recordBlock()
-	release, err := c.server.inputQueues.paced.Acquire(ctx, c.accepted.GetOwner())
+	owner := c.accepted.GetOwner()
+	owner.User = cmp.Or(p.user, owner.User)
+	release, err := c.server.inputQueues.paced.Acquire(ctx, owner)
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,8 @@ func (l *linkConn) WaitForOutput() {
 	}
 }
 
-func (l *linkConn) PaceInput(byteCount int) error {
+func (l *linkConn) PaceInput(user string, byteCount int) error {
+	l.pacer.user = user
 	return l.pacer.paceRead(l.connection.accepted.Context, l.connection, byteCount)
 }
 

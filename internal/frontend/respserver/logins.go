@@ -1,6 +1,8 @@
 package respserver
 
 import (
+	"net/netip"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -40,10 +42,19 @@ func (s *Server) ListOldPasswordUses() map[string]*api.PasswordUse {
 			byIdentity[identity] = use
 		}
 	}
+	addUse := func(identity auth.Identity, address netip.Addr, count int) {
+		if use := byIdentity[identity]; use != nil {
+			use.Add(api.PasswordUse{ConnectionCount: count, Addresses: []string{address.String()}, IdleSeconds: new(int64)})
+		}
+	}
 	for _, c := range s.registry.listConnections() {
-		if identity := c.publishedIdentity.Load(); identity != nil && byIdentity[*identity] != nil {
-			addresses := []string{c.accepted.GetOwner().Address.String()}
-			byIdentity[*identity].Add(api.PasswordUse{ConnectionCount: 1, Addresses: addresses, IdleSeconds: new(int64)})
+		if identity := c.publishedIdentity.Load(); identity != nil {
+			addUse(*identity, c.accepted.GetOwner().Address, 1)
+		}
+	}
+	if s.config.Links != nil {
+		for login, sessionCount := range s.config.Links.ListLogins() {
+			addUse(login.Identity, login.Address, sessionCount)
 		}
 	}
 	return byName

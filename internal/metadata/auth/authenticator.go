@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 	"slices"
 	"strings"
 	"sync"
@@ -49,8 +48,9 @@ type Authenticator struct {
 	required  bool
 	digestKey []byte
 	throttle  throttle
-	// verified maps a user name to a []*verifiedPassword.
-	verified sync.Map
+	// verified maps a user name to a []*verifiedPassword. verifiedMutex orders its changes.
+	verified      sync.Map
+	verifiedMutex sync.Mutex
 	verify   func(hash, password string) bool
 }
 
@@ -139,7 +139,5 @@ func (a *Authenticator) computeFailureDigest(current *attempt) []byte {
 }
 
 func (a *Authenticator) computeDigest(hash, password string) []byte {
-	mac := hmac.New(sha256.New, a.digestKey)
-	mac.Write([]byte(hash + "\x00" + password))
-	return mac.Sum(nil)
+	return computeMAC(a.digestKey, hash, password)
 }

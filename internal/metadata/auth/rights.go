@@ -115,6 +115,9 @@ func AuthorizeRequest(state *metadata.State, userName string, request *api.Reque
 // anonymousCredential is small, and so takes one byte of a forwarded request.
 const anonymousCredential = 1
 
+// DeniedCredential makes the leader answer a request without a user with NOAUTH.
+const DeniedCredential = anonymousCredential + 1
+
 // computeCredential is never 0. The salt of a hash makes it differ for a user who is dropped and created again.
 func computeCredential(passwordHash string) uint64 {
 	if passwordHash == "" {

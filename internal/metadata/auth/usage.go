@@ -28,8 +28,13 @@ func (a *Authenticator) findVerified(name, hash string) *verifiedPassword {
 	return nil
 }
 
-// addVerified keeps only the passwords that current could match. The caller holds the name's queue.
+// addVerified keeps only the passwords that current could match.
 func (a *Authenticator) addVerified(current *attempt, hash string) {
+	a.verifiedMutex.Lock()
+	defer a.verifiedMutex.Unlock()
+	if a.findVerified(current.name, hash) != nil {
+		return
+	}
 	passwords := []*verifiedPassword{{hash: hash, digest: a.computeDigest(hash, current.password)}}
 	for _, other := range current.hashes {
 		if password := a.findVerified(current.name, other); password != nil {

@@ -39,7 +39,7 @@ func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, er
 			return nil, api.Errorf(api.CodeRefused, "the control state of node %s is behind; retry, or use another node",
 				c.GetName())
 		}
-		state := *c.GetState()
+		state := *c.GetState().OmitTokenKey()
 		state.Fences = before.Fences
 		if before.Leader == api.NoNode || before.Epoch != leader.Epoch || state.Epoch != leader.Epoch {
 			return nil, api.Errorf(api.CodeRefused, "a failover interrupted the start of the backup; retry")

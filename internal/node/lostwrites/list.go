@@ -106,11 +106,15 @@ func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
 	for _, gateway := range t.loss.Gateways {
 		omittedIndex, hasReported := omittedIndexes[string(gateway.EncodeReportKey())]
 		subject := "node " + gateway.NodeName
+		isOfUser := gateway.IsSingleUser() || (gateway.Router == 0 && gateway.User != "")
 		if gateway.Router != 0 {
-			subject = fmt.Sprintf("a router of user %q", gateway.User)
+			subject = "a router"
+		}
+		if gateway.Router != 0 && isVisible(gateway.User) {
+			subject += fmt.Sprintf(" of user %q", gateway.User)
 		}
 		switch {
-		case (gateway.Router != 0 || gateway.User != "") && !isVisible(gateway.User):
+		case isOfUser && !isVisible(gateway.User):
 		case gateway.GatewayID == metadata.OtherGateways:
 			gaps = append(gaps, describeOverflow(gateway.User))
 		case !hasReported:

@@ -45,7 +45,7 @@ func (r *CatalogRecorder) RecordState(state *metadata.State, logIndex uint64, no
 	if state.Version <= r.version {
 		return
 	}
-	r.version = state.Version
+	r.version, state = state.Version, state.OmitTokenKey()
 	if count := len(r.catalogs); count > 0 && isSameCatalog(r.catalogs[count-1].State, state) {
 		return
 	}

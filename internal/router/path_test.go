@@ -17,8 +17,8 @@ func TestRouterWithoutALinkToTheLeaderKnowsThatTheyShareAMachine(t *testing.T) {
 	r, err := newRouter(t.Context(), Options{Logger: slog.New(slog.DiscardHandler)}, 100, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { r.loop.Close() })
-	p := r.newPool(credentials{})
-	l := r.newUserGateway(p)
+	p := r.newPool()
+	l := newForwarder(r)
 	l.path = connectMockNode(t, p, "b1", true)
 	leader := &metadata.Member{Name: "a1", ClientAddress: loopbacktest.ReserveAddress(t)}
 
