@@ -96,3 +96,16 @@ func TestReplacedStreamLeavesNoWaiters(t *testing.T) {
 		require.Equal(t, initialCount+len(requests), f.leader.tracker.WaitingCount)
 	}
 }
+
+func TestUserWithoutAShareOfDeferralsResetsNoStreamThatHasAnotherUser(t *testing.T) {
+	f := newRouterFixture(t)
+	shared := forward.StreamID{Router: 1, Number: 1}
+	require.True(t, f.sendDeferredReads("greedy", shared, 0))
+	require.True(t, f.sendDeferredReads("modest", shared, 0))
+	account := f.leader.streams.getDeferralAccount("greedy")
+	account.Add(maxDeferralBytes * 3 / 4)
+	own := forward.StreamID{Router: 2, Number: 1}
+	require.True(t, f.sendDeferredReads("greedy", shared, 0) && f.sendDeferredReads("greedy", own, 0))
+	require.True(t, f.sendDeferredReads("greedy", shared, 0))
+	require.False(t, f.sendDeferredReads("greedy", own, 0))
+}

@@ -30,8 +30,8 @@ type stream struct {
 	set *streamSet
 	// node gets the replies.
 	node api.NodeID
-	// user sent the last batch with a request. A router's stream has only one.
-	user string
+	// user sent the first request of the last batch with one. otherUser is the last one before that, or empty.
+	user, otherUser string
 	// isReady says that the stream is in set.ready, as it was last at visitedAt, and isParked that it is in set.parked.
 	isReady, isParked bool
 	visitedAt         host.Time
@@ -98,8 +98,8 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	}
 	s.isReplyDue = s.isReplyDue || len(batch.Requests) == 0
 	batch.receivedAt = now
-	if len(batch.Requests) > 0 {
-		s.user = batch.Requests[0].User
+	if len(batch.Requests) > 0 && batch.Requests[0].User != s.user {
+		s.user, s.otherUser = batch.Requests[0].User, s.user
 	}
 	s.credits.observeRequests(batch.Requests)
 	s.batches.PushBack(batch)
@@ -108,7 +108,8 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 }
 
 // chargeDeferrals reports whether the stream may continue. Only the gateway's acknowledgement removes a deferral, and a
-// router is a client, so its deferrals count toward its user.
+// router is a client, so its deferrals count toward one of its users. They move to another when that user's share is
+// used up, perhaps by other streams, because a reset affects all users of the router.
 func (s *stream) chargeDeferrals() bool {
 	byteCount := s.queue.Deferrals.GetBytes()
 	if s.reply.Stream.Router == 0 || (byteCount == 0 && s.deferralBytes == 0) {
@@ -119,6 +120,13 @@ func (s *stream) chargeDeferrals() bool {
 	}
 	s.deferralAccount.Add(byteCount - s.deferralBytes)
 	s.deferralBytes = byteCount
+	for _, user := range [...]string{s.user, s.otherUser} {
+		if user != "" && byteCount > 0 && !s.deferralAccount.HasCapacity(0) {
+			s.deferralAccount.Add(-byteCount)
+			s.deferralAccount = s.set.getDeferralAccount(user)
+			s.deferralAccount.Add(byteCount)
+		}
+	}
 	return byteCount == 0 || s.deferralAccount.HasCapacity(0)
 }
 

@@ -3,6 +3,7 @@ package forward
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/base/wire"
@@ -52,5 +53,6 @@ func readCredits(reader *wire.Reader) *overload.Credits {
 	for range reader.Count(minUserCreditBytes) {
 		credits.Users = append(credits.Users, overload.UserCredit{User: string(reader.Bytes()), SpareRate: readAmount()})
 	}
+	slices.SortFunc(credits.Users, overload.CompareUsers) // A leader of release 0.4.0 sends them in any order.
 	return credits
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/host"
@@ -30,7 +31,8 @@ const (
 // rates of users who saturate the cluster converge to the ratio of their spare rates. A Credits is immutable.
 type Credits struct {
 	ServiceTime time.Duration
-	Users       []UserCredit
+	// Users is ascending in User, because a router may have thousands.
+	Users []UserCredit
 	// NewUserRate is the spare rate of a user who is not in Users.
 	NewUserRate uint64
 }
@@ -42,20 +44,22 @@ type UserCredit struct {
 	SpareRate uint64
 }
 
+// CompareUsers is the order of Credits.Users.
+func CompareUsers(a, b UserCredit) int { return strings.Compare(a.User, b.User) }
+
 // initialCredits applies until a leader has sent any.
 var initialCredits = &Credits{ServiceTime: MaxServiceTime, NewUserRate: DefaultSpareRate / 2}
 
 func (c *Credits) getSpareRate(user string) uint64 {
-	for _, credit := range c.Users {
-		if credit.User == user {
-			return credit.SpareRate
-		}
+	if index, isActive := slices.BinarySearchFunc(c.Users, UserCredit{User: user}, CompareUsers); isActive {
+		return c.Users[index].SpareRate
 	}
 	return c.NewUserRate
 }
 
 // Recipient is the leader's record of one gateway's stream. The zero value is ready to use.
 type Recipient struct {
+	// users is ascending in name.
 	users []activeUser
 	// unsent is nil if the stream has the newest credits.
 	unsent *Credits
@@ -68,9 +72,11 @@ type activeUser struct {
 
 // ObserveRequest makes user active.
 func (r *Recipient) ObserveRequest(user string) {
-	index := slices.IndexFunc(r.users, func(u activeUser) bool { return u.name == user })
-	if index < 0 {
-		r.users = append(r.users, activeUser{name: user})
+	index, isActive := slices.BinarySearchFunc(r.users, user, func(u activeUser, name string) int {
+		return strings.Compare(u.name, name)
+	})
+	if !isActive {
+		r.users = slices.Insert(r.users, index, activeUser{name: user})
 	} else {
 		r.users[index].idleCount = 0
 	}
