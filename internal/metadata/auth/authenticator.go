@@ -51,7 +51,7 @@ type Authenticator struct {
 	// verified maps a user name to a []*verifiedPassword. verifiedMutex orders its changes.
 	verified      sync.Map
 	verifiedMutex sync.Mutex
-	verify   func(hash, password string) bool
+	verify        func(hash, password string) bool
 }
 
 // NewAuthenticator returns an Authenticator. If required is set, it rejects the anonymous user even
