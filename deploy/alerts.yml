@@ -53,6 +53,21 @@ groups:
           summary: "Free space on {{ $labels.instance }} is below disk_reserve."
           runbook: docs/operations/runbooks.md#a-full-disk
 
+      - alert: QuorateMemoryLow
+        expr: quorate_memory_level == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The rows or the load of {{ $labels.instance }} are outgrowing its memory budget."
+          runbook: docs/operations/runbooks.md#low-memory
+
+      - alert: QuorateMemoryExhausted
+        expr: quorate_memory_level >= 2
+        labels: {severity: critical}
+        annotations:
+          summary: "The memory budget of {{ $labels.instance }} is exhausted."
+          runbook: docs/operations/runbooks.md#low-memory
+
       - alert: QuorateDiskFilling
         expr: >-
           predict_linear(quorate_disk_available_bytes[6h], 86400) < 0

@@ -55,6 +55,8 @@ tests:
       - {series: 'quorate_requests_total{result="REFUSED"}', values: 0+5x140}
       - {series: quorate_archived_timestamp_seconds, values: 1x140}
       - {series: quorate_disk_full, values: 1x140}
+      - {series: 'quorate_memory_level{instance="a1"}', values: 1x140}
+      - {series: 'quorate_memory_level{instance="a2"}', values: 2x140}
       - {series: quorate_disk_available_bytes, values: 1000-1x140}
       - {series: quorate_ready, values: 0x140}
       - {series: 'quorate_events_total{event="disk_repaired"}', values: _x100 1x40}
@@ -72,4 +74,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{labels: "{}", value: 20}]
+        exp_samples: [{labels: "{}", value: 22}]

@@ -50,6 +50,10 @@ type ReplicaStatus struct {
 	// ReadReplica says that the node counts toward no rule. Source is then the node that feeds it, if it is reachable.
 	ReadReplica bool   `json:"read_replica,omitempty"`
 	Source      string `json:"source,omitempty"`
+	// MemoryLevel names the node's MemoryLevel, unless that is normal.
+	MemoryLevel string `json:"memory_level,omitempty"`
+	// StoreCold is MemoryState.IsStoreCold.
+	StoreCold bool `json:"store_cold,omitempty"`
 	// SetAsideBytes is the size of the node's rejected-* directories.
 	SetAsideBytes uint64 `json:"set_aside_bytes,omitempty"`
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -19,7 +20,8 @@ type writeOutage struct {
 	// cause is empty while writes can commit.
 	cause string
 	// spaceRefusal is not nil while more than half of the data nodes lack disk space.
-	spaceRefusal *api.Error
+	spaceRefusal    *api.Error
+	memoryExhausted api.NodeSet
 	// With an even number of data nodes, half of them can move the safe index while no majority confirms.
 	safe, majority indexWatch
 }
@@ -47,6 +49,7 @@ func (l *leader) checkOutage(now host.Time) {
 	isMajorityStalled := outage.majority.checkStall(now, scope.NewBaseRule(dataNodes).FindIndex(&l.progress.Durable,
 		dataNodes))
 	l.sequencer.DiskFullNodes = l.progress.GetDiskFull(now)
+	outage.memoryExhausted = l.progress.GetMemoryExhausted(now)
 	outage.spaceRefusal = l.checkReplicaSpace(dataNodes)
 	refusal := l.findWriteRefusal()
 	switch {
@@ -87,7 +90,7 @@ func (l *leader) findWriteRefusal() *api.Error {
 	case l.placement.backlogWait != nil:
 		return l.placement.backlogWait.refusal
 	}
-	return l.outage.spaceRefusal
+	return cmp.Or(l.outage.spaceRefusal, l.findMemoryRefusal())
 }
 
 // mayExpireInReserve reports whether only a reserve of disk space can be the cause of a refusal.

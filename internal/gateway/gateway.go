@@ -70,6 +70,9 @@ const (
 	idleProbeInterval = 250 * time.Millisecond
 )
 
+// DefaultMaxBytes is the default of Options.MaxBytes.
+const DefaultMaxBytes = 256 << 20
+
 // Options tunes a Gateway. A zero field selects its default.
 type Options struct {
 	// BatchInterval is the minimum time between batches under load. Default 500 µs.
@@ -207,7 +210,7 @@ func New(config Config) *Gateway {
 	options := Options{
 		BatchInterval:     cmp.Or(config.Options.BatchInterval, 500*time.Microsecond),
 		LeaderTimeout:     cmp.Or(config.Options.LeaderTimeout, 4500*time.Millisecond),
-		MaxBytes:          cmp.Or(config.Options.MaxBytes, 256<<20),
+		MaxBytes:          cmp.Or(config.Options.MaxBytes, DefaultMaxBytes),
 		WindowBytes:       cmp.Or(config.Options.WindowBytes, 16<<20),
 		LargeWindowBytes:  cmp.Or(config.Options.LargeWindowBytes, 8<<20),
 		IdleProbeInterval: cmp.Or(config.Options.IdleProbeInterval, idleProbeInterval),

@@ -12,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/frontend/feed"
 	"github.com/tervola/quorate/internal/frontend/linkserver"
@@ -55,6 +56,8 @@ type dataPlane struct {
 	reservedLog             reservedLog
 	isDiskFull              atomic.Bool
 	isShuttingDown          atomic.Bool
+	// memoryLevel is an api.MemoryLevel.
+	memoryLevel atomic.Uint32
 }
 
 func openDataPlane(i *instance) (d *dataPlane, err error) {
@@ -114,20 +117,26 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 
 func (d *dataPlane) newFrontend() *frontend.Node {
 	i, n, loop := d.instance, d.instance.node, d.gatewayLoop
+	budget := n.options.Memory
 	return frontend.NewNode(frontend.Config{
 		Service: service.Config{
 			Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun,
-			RequireAuth: n.requiresAuthentication(), Stages: n.metrics.stages,
+			InputBudgetBytes: budget.ScaleQueue(service.DefaultInputBudgetBytes), OutputBudgetBytes: budget.ScaleQueue(service.DefaultOutputBudgetBytes),
+			MaxCallBytes: budget.ScaleQueue(overload.DefaultMaxBytes),
+			RequireAuth:  n.requiresAuthentication(), Stages: n.metrics.stages,
 			Propose: func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
 		},
 		Backend: nodebackend.Config{
 			ReadLocal: i.machines.ReadLocal, Store: d.store, GetArrivalTime: loop.GetArrivalTime,
 			AccessTimeout: cmp.Or(n.options.AccessTimeout, defaultAccessTimeout),
 			MaxInputAge:   n.getMaxClientDelay(), OnContactGap: n.discardClients,
-			Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval},
+			Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval, MaxBytes: budget.ScaleQueue(gateway.DefaultMaxBytes)},
 		},
-		Links: linkserver.Config{SendRequests: d.sendRequests, MaxUnstampedWait: n.getMaxUnstampedWait()},
-		RESP:  respserver.Config{Version: n.options.Version, IsRestart: d.engine.GetExtent().Last.Index > 0},
+		Links: linkserver.Config{
+			BudgetBytes:  budget.ScaleQueue(linkserver.DefaultBudgetBytes),
+			SendRequests: d.sendRequests, MaxUnstampedWait: n.getMaxUnstampedWait(),
+		},
+		RESP: respserver.Config{Version: n.options.Version, IsRestart: d.engine.GetExtent().Last.Index > 0},
 	})
 }
 

@@ -117,6 +117,7 @@ func (i *instance) run(ctx context.Context) error {
 	i.watchers.Go(i.checkNotReplaced)
 	i.watchers.Go(i.watchMembership)
 	i.watchers.Go(i.watchDisk)
+	i.watchers.Go(i.watchMemory)
 	i.watchers.Go(i.watchSetAside)
 	i.watchers.Go(i.reportDivergence)
 	i.watchers.Go(i.applyPasswordReset)

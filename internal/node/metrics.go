@@ -164,6 +164,7 @@ func (w sampleWriter) writeClusterTime(clock *eventloop.Clock, clusterTime *meta
 
 func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	w.writeFlag("quorate_disk_full", "1 if free space is below the reserve.", d.isDiskFull.Load())
+	w.writeMemory(d)
 	w.writeArchive(d.archive)
 	w.writeGauge("quorate_log_bytes", "Size of the log and the orphan logs.", float64(d.log.GetSize()))
 	w.writeGauge("quorate_applied_index", "The last index applied to the store.", float64(d.store.GetApplied().Index))
@@ -191,6 +192,9 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 		w.writeCounter("quorate_store_censuses_total", "Searches for the value log's garbage.", float64(store.CensusCount))
 		w.writeGauge("quorate_store_unconverted_bytes", "Rows of an earlier release that have yet to move to the value log.",
 			float64(store.UnconvertedBytes))
+		w.writeGauge("quorate_store_max_indexed_rows", "Rows for which the memory budget has room in that index.",
+			float64(store.MaxIndexedRowCount))
+		w.writeGauge("quorate_store_block_index_bytes", "Memory of the indexes of the value log's files.", float64(store.BlockIndexBytes))
 		w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.",
 			float64(store.WrittenBytes))
 		w.writeCounter("quorate_store_write_stalls_total", "Write stalls of the store.", float64(store.WriteStallCount))

@@ -32,7 +32,8 @@ func (l *Log) advanceApply(now host.Time) (deadline host.Time) {
 		deadline = now + heartbeatInterval
 	}
 	firstIndex, commitIndex := l.Applied.Index+1, l.CommitIndex
-	if l.applier.running || l.rebuilding || commitIndex < firstIndex || commitIndex == l.applier.exhaustedIndex {
+	if l.applier.running || l.rebuilding || l.IsApplyPaused || commitIndex < firstIndex ||
+		commitIndex == l.applier.exhaustedIndex {
 		return deadline
 	}
 	if now < l.applier.startAt {

@@ -105,6 +105,12 @@ func (p *Progress) GetStatus(now host.Time, node api.NodeID) api.ReplicaStatus {
 	if status.ReadReplica && p.states.IsReachable(now, node) {
 		status.Source = p.state.GetNodeName(r.Source)
 	}
+	if p.states.IsReachable(now, node) {
+		status.StoreCold = r.Memory.IsStoreCold
+		if r.Memory.Level != api.MemoryNormal {
+			status.MemoryLevel = r.Memory.Level.String()
+		}
+	}
 	switch {
 	case node == p.state.Leader:
 		status.State = "leader"

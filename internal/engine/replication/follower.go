@@ -295,6 +295,7 @@ func (f *Follower) updateDiagnostics(now host.Time) {
 	diagnostics.WriteDuration = max(l.lastWriteDuration, l.GetWriteDuration(now))
 	diagnostics.IsDiskSlow = diagnostics.WriteDuration >= slowWriteDuration || 2*l.queuedBytes >= l.options.WindowBytes
 	diagnostics.IsDiskFull = l.LacksSpace()
+	diagnostics.Memory = l.Memory
 }
 
 func (f *Follower) getConfirmTime() host.Time {

@@ -16,7 +16,7 @@ import (
 const diskFullRetryInterval = 100 * time.Millisecond
 
 // Log schedules all work on a node's log and store, and tracks how far each has come.
-// Other packages set only LastDictionary, StateVersion, AccessVersion and IsBelowReserve.
+// Other packages set only LastDictionary, StateVersion, AccessVersion, IsBelowReserve, Memory and IsApplyPaused.
 type Log struct {
 	// Base <= Applied <= CommitIndex <= Durable <= Last, by index. Advance stops the node otherwise.
 	Base, Applied, Durable, Last api.Position
@@ -39,6 +39,9 @@ type Log struct {
 	StateVersion, AccessVersion uint64
 	// IsBelowReserve says that the free space of the disk is below the node's reserve.
 	IsBelowReserve bool
+	Memory         api.MemoryState
+	// IsApplyPaused keeps the store from growing in memory.
+	IsApplyPaused bool
 
 	host    host.Host
 	disk    storage.Log

@@ -100,6 +100,7 @@ type Diagnostics struct {
 	// IsDiskSlow says that the backlog waits for the disk, not for the link.
 	IsDiskSlow bool
 	IsDiskFull bool
+	Memory     api.MemoryState
 	// AwaitsControlState says that the last frames needed a dictionary or a revocation that the replica lacks.
 	AwaitsControlState bool
 }
@@ -179,7 +180,7 @@ func (a *Append) encode(epoch uint64, session Session) [][]byte {
 
 func (c *Confirm) encode(epoch uint64, session Session) []byte {
 	flags := encodeFlags(c.IsReadReplica, c.Rebuilding, c.IsDraining, c.IsDiskSlow, c.IsDiskFull, c.AwaitsControlState)
-	flags |= c.PressurePercent << pressureShift
+	flags |= c.PressurePercent<<pressureShift | encodeMemoryFlags(c.Memory)
 	return encodeMessage(tagConfirm, epoch, session, flags, c.Incarnation, c.Base, c.Received, c.Durable,
 		c.Applied, uint64(c.Source), uint64(c.SilentSources), uint64(c.SentAt), uint64(c.Echo), uint64(c.HeardRelays),
 		c.ReceivedBytes, c.StagedBytes, c.CheckpointBytes, uint64(c.WriteDuration))
@@ -224,6 +225,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 		}
 		decodeFlags(flags, &c.IsReadReplica, &c.Rebuilding, &c.IsDraining, &c.IsDiskSlow, &c.IsDiskFull, &c.AwaitsControlState)
 		c.PressurePercent = min(flags>>pressureShift, maxPressurePercent)
+		c.Memory = decodeMemoryFlags(flags)
 		message.Confirm = c
 	case tagDirective:
 		message.Directive = &Directive{

@@ -113,6 +113,7 @@ func (p *Progress) RecordLocal(now host.Time) {
 	r := &p.replicas[p.state.Leader]
 	r.Durable, r.Applied = p.log.Durable.Index, p.log.Applied.Index
 	r.Base, r.IsDiskFull = p.log.Base.Index, p.log.LacksSpace()
+	r.Memory = p.log.Memory
 	p.publish(now, p.state.Leader)
 	p.states.ObserveMessage(now, p.state.Leader)
 	p.throughput.update(now, p.log.appendedBytes)

@@ -35,7 +35,7 @@ const (
 	minWindow = 16
 	// Whatever the window, memory requires a pause from these backlogs on.
 	maxDeepBacklog, maxShallowBacklog = 16 << 10, 32 << 10
-	defaultMaxBytes                   = 256 << 20
+	DefaultMaxBytes                   = 256 << 20
 	// longDelay is a wait at which clients begin to time out.
 	longDelay = time.Second
 )
@@ -95,7 +95,7 @@ func (c *Controller) IsCongested() bool { return c.isCongested.Load() }
 func (c *Controller) GetBacklog() int64 { return c.backlog.Load() }
 
 func (c *Controller) getMaxBacklog() int64 {
-	return int64(cmp.Or(c.MaxBytes, defaultMaxBytes) / bytesPerCost)
+	return int64(cmp.Or(c.MaxBytes, DefaultMaxBytes) / bytesPerCost)
 }
 
 // Advance updates the windows, and returns when it must run again at the latest.

@@ -19,9 +19,9 @@ import (
 
 const (
 	linkBufferBytes = 16 << 10
-	// linkBudgetBytes bounds the messages of all links that are being read or wait for the leader, with the replies
+	// DefaultBudgetBytes bounds the messages of all links that are being read or wait for the leader, with the replies
 	// that they allow.
-	linkBudgetBytes = 512 << 20
+	DefaultBudgetBytes = 512 << 20
 	// smallMessageBytes fits a status query, a login or a session. A larger message needs a login, and a share of the budget.
 	smallMessageBytes = 512
 	// readTimeout bounds the wait for one message. A router sends status queries more often.

@@ -40,6 +40,8 @@ type Config struct {
 	Propose func(metadata.Command) error
 	// MaxUnstampedWait is for routerlink.Status.
 	MaxUnstampedWait time.Duration
+	// BudgetBytes replaces DefaultBudgetBytes, unless it is 0.
+	BudgetBytes int
 }
 
 // Conn is the connection of a link. Send and Abort are safe on any goroutine. The other methods belong to the
@@ -95,7 +97,7 @@ type Server struct {
 func New(clientService *service.Service, backend *nodebackend.Backend, config Config) *Server {
 	return &Server{
 		config: config, service: clientService, backend: backend, getTime: time.Now,
-		budget: fairshare.Budget{Limit: linkBudgetBytes, HeadroomDivisor: 16},
+		budget: fairshare.Budget{Limit: cmp.Or(config.BudgetBytes, DefaultBudgetBytes), HeadroomDivisor: 16},
 		open:   map[*link]bool{}, streams: map[uint64]*routerStream{},
 		streamBudget: fairshare.Budget{Limit: maxRouterStreamCount, HeadroomDivisor: 1},
 	}

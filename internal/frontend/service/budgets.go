@@ -10,12 +10,13 @@ import (
 )
 
 const (
-	// inputBudgetBytes bounds the buffers of incomplete RESP commands and of undecoded HTTP bodies.
-	inputBudgetBytes = 512 << 20
+	// DefaultInputBudgetBytes bounds the buffers of incomplete RESP commands and of undecoded HTTP bodies.
+	DefaultInputBudgetBytes = 512 << 20
 	// minInputAge is the time that an upload has before a later one of the same user and address can replace it.
 	minInputAge = 500 * time.Millisecond
 
-	outputBudgetBytes = 256 << 20
+	// DefaultOutputBudgetBytes is the limit of the OutputBudget.
+	DefaultOutputBudgetBytes = 256 << 20
 	// MinOutputAge is the time that a client has to read its replies before a later reply can replace them.
 	MinOutputAge = 2 * time.Second
 	// LargeReplyBytes is the size from which a read's reply is charged to the OutputBudget before it is encoded.

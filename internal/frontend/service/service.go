@@ -38,7 +38,7 @@ type Config struct {
 	PostAndRun func(func())
 	// MaxCallBytes is overload.Controller.MaxBytes.
 	MaxCallBytes int
-	// InputBudgetBytes and OutputBudgetBytes replace inputBudgetBytes and outputBudgetBytes, unless they are 0.
+	// InputBudgetBytes and OutputBudgetBytes replace their defaults, unless they are 0.
 	InputBudgetBytes, OutputBudgetBytes int
 	// Propose commits a compression dictionary, and may block. If it is nil, none is trained.
 	Propose func(metadata.Command) error
@@ -109,7 +109,7 @@ func New(config Config, backend Backend) *Service {
 		config.PostAndRun = config.Post
 	}
 	s := &Service{
-		InputPool:     fairshare.Pool{Limit: cmp.Or(config.InputBudgetBytes, inputBudgetBytes), MinAge: minInputAge},
+		InputPool:     fairshare.Pool{Limit: cmp.Or(config.InputBudgetBytes, DefaultInputBudgetBytes), MinAge: minInputAge},
 		config:        config,
 		backend:       backend,
 		logger:        config.Host.Logger(),
@@ -119,7 +119,7 @@ func New(config Config, backend Backend) *Service {
 		lifetime:      newLifetime(),
 		pageQueue:     fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
 	}
-	s.Output.initialize(cmp.Or(config.OutputBudgetBytes, outputBudgetBytes))
+	s.Output.initialize(cmp.Or(config.OutputBudgetBytes, DefaultOutputBudgetBytes))
 	s.overload.MaxBytes = config.MaxCallBytes
 	return s
 }

@@ -294,6 +294,14 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 		if replica.DiskFull {
 			warnings = append(warnings, fmt.Sprintf("The disk of %s is full: enlarge it, or delete other files.", replica.Name))
 		}
+		if replica.MemoryLevel != "" {
+			warnings = append(warnings, fmt.Sprintf("The memory level of %s is %s: its rows or its load have outgrown its memory "+
+				"budget. See \"Low memory\" in the operations guide.", replica.Name, replica.MemoryLevel))
+		}
+		if replica.StoreCold {
+			warnings = append(warnings, fmt.Sprintf("Node %s is still loading its index of rows, and would lead at a lower rate. "+
+				"Wait for it before restarting the next node.", replica.Name))
+		}
 		if replica.SetAsideBytes > 0 {
 			warnings = append(warnings, fmt.Sprintf("Node %s keeps %d bytes of set-aside files. They are in rejected-* in its "+
 				"data directory, with a reason.json; see \"Set-aside files\" in the operations guide.", replica.Name,

@@ -331,6 +331,12 @@ var mutations = []mutation{
 	disableCondition("overtaken_get_is_unchanged", "gateway/order.go", "c.firstContact.Less(response.Version)"),
 	disableCondition("resent_read_is_in_order", "gateway/order.go", "call.isRead() && hasLaterObservation"),
 
+	// Memory.
+	disableCondition("leader_without_memory_refuses", "engine/memory.go", "l.engine.log.Memory.Level >= api.MemoryExhausted"),
+	forceCondition("leader_without_memory_applies", "engine/memory.go", "e.leader == nil"),
+	disableCondition("replica_without_memory_pauses", "engine/replication/apply.go", "l.IsApplyPaused"),
+	disableCondition("cold_node_avoids_leading", "engine/engine.go", "!e.log.Memory.CanLeadAtFullRate()"),
+
 	// Relays.
 	{"shard_carries_epoch", "engine/receive.go", "!e.hasRoleIn(message.Epoch):\n\tcase message.Confirm",
 		"message.Shard == nil && !e.hasRoleIn(message.Epoch):\n\tcase message.Confirm"},

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func (s *scenario) setMemoryState(names string, state api.MemoryState) {
+	for _, n := range s.getNodes(names) {
+		p := n.process
+		p.engineHost.Post(func() { p.engine.SetMemoryState(state) })
+	}
+	s.runFor(time.Second)
+}
+
+func TestWritesAreRefusedWhileTheLeaderOrAMajorityLacksMemory(t *testing.T) {
+	for names, expected := range map[string]string{"a1": "the leader's memory budget", "a2,a3": "budget of most data nodes"} {
+		t.Run(names, func(t *testing.T) {
+			s := newScenario(t, threeNodes)
+			s.commitWrite("majority", newPut("bookings", "k", "1"))
+			s.setMemoryState(names, api.MemoryState{Level: api.MemoryExhausted})
+			refused := s.startCall("a2", newWrite("majority", newPut("bookings", "k", "2")))
+			s.requireError(api.CodeRefused, refused)
+			require.Contains(t, refused.Response.Error.Message, expected)
+			require.Contains(t, s.getLeaderStatus().WriteOutage, expected)
+			s.requireValue("bookings", "k", "1")
+			s.setMemoryState(names, api.MemoryState{Level: api.MemoryLow})
+			s.commitWrite("majority", newPut("bookings", "k", "3"))
+		})
+	}
+}
+
+func TestReplicaWithCriticalMemoryConfirmsWithoutApplying(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.setMemoryState("a3", api.MemoryState{Level: api.MemoryCritical})
+	index := s.commitWrite("ALL CLUSTER", newPut("bookings", "k", "1")).Position.Index
+	s.runFor(time.Second)
+	status := s.getReplicaStatus("a3")
+	require.Equal(t, "critical", status.MemoryLevel)
+	require.Less(t, status.AppliedIndex, index)
+	s.setMemoryState("a3", api.MemoryState{Level: api.MemoryExhausted})
+	require.GreaterOrEqual(t, s.getReplicaStatus("a3").AppliedIndex, index)
+}
+
+func TestLeaderWithCriticalMemoryKeepsApplying(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.setMemoryState("a3", api.MemoryState{Level: api.MemoryCritical})
+	s.commitWrite("ALL CLUSTER", newPut("bookings", "k", "1"))
+	s.switchLeader("a3")
+	s.requireValue("bookings", "k", "1")
+	s.setMemoryState("a3", api.MemoryState{})
+}
+
+func TestElectionPrefersAWarmStore(t *testing.T) {
+	for cold, warm := range map[string]string{"a2": "a3", "a3": "a2"} {
+		t.Run(cold, func(t *testing.T) {
+			s := newScenario(t, threeNodes)
+			s.setMemoryState(cold, api.MemoryState{IsStoreCold: true})
+			require.True(t, s.getReplicaStatus(cold).StoreCold)
+			epoch := s.state.Epoch
+			s.killNodes("a1")
+			require.Equal(t, warm, s.waitForElection(epoch+1))
+		})
+	}
+}
