@@ -59,12 +59,15 @@ type message struct {
 	data         []byte
 }
 
-func (m *message) encode() []byte {
-	buffer := append(make([]byte, crc32.Size, maxHeaderBytes+len(m.data)), formatVersion, byte(m.kind))
+func (m *message) encode() []byte { return setChecksum(append(m.encodeHeader(len(m.data)), m.data...)) }
+
+// encodeHeader leaves capacity for dataBytes, and the checksum to setChecksum.
+func (m *message) encodeHeader(dataBytes int) []byte {
+	buffer := append(make([]byte, crc32.Size, maxHeaderBytes+dataBytes), formatVersion, byte(m.kind))
 	for _, field := range [...]uint64{m.id, m.index, m.sequence, uint64(m.offset), uint64(m.size)} {
 		buffer = wire.AppendUint(buffer, field)
 	}
-	return setChecksum(append(buffer, m.data...))
+	return buffer
 }
 
 func setChecksum(payload []byte) []byte {

@@ -26,7 +26,8 @@ var (
 
 // Options configures a Transfer. A zero field selects its default.
 type Options struct {
-	// BytesPerSecond limits the rate at which this node fetches. The default, 200 MiB/s, copies 2 TB in 2.7 hours.
+	// BytesPerSecond limits the rate at which this node fetches. The default, 500 MiB/s, copies 1 TB in 32 minutes,
+	// and leaves half of a 10 Gbit/s link. On a slower link or disk, the window and the disk's budget set the rate.
 	BytesPerSecond int64
 	// ChunkBytes is the size of one message, at most 4 MiB. The default is 256 KiB.
 	ChunkBytes int64
@@ -77,7 +78,7 @@ func (e *environment) sendMessage(to api.NodeID, m message) {
 // New returns an idle Transfer.
 func New(h host.Host, store storage.Store, options Options) *Transfer {
 	shared := &environment{host: h, store: store, usableBytes: math.MaxInt64, options: Options{
-		BytesPerSecond: cmp.Or(options.BytesPerSecond, 200<<20),
+		BytesPerSecond: cmp.Or(options.BytesPerSecond, 500<<20),
 		ChunkBytes:     min(cmp.Or(options.ChunkBytes, 256<<10), maxChunkBytes),
 		WindowChunks:   cmp.Or(options.WindowChunks, 128),
 		SilenceTimeout: cmp.Or(options.SilenceTimeout, 2*time.Second),

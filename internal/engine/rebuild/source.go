@@ -136,9 +136,10 @@ func (s *source) sendChunk(current *session, request message) {
 	s.host.Run(host.QueueBulk, func() {
 		reply := request
 		reply.kind = kindChunk
-		reply.data = make([]byte, request.size)
-		_, err = checkpoint.ReadAt(reply.data, request.offset)
-		payload = reply.encode()
+		header := reply.encodeHeader(int(request.size))
+		payload = header[:len(header)+int(request.size)]
+		_, err = checkpoint.ReadAt(payload[len(header):], request.offset)
+		setChecksum(payload)
 	}, func() {
 		current.pendingReadBytes -= request.size
 		read.isFinished = true

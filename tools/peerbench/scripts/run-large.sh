@@ -25,7 +25,7 @@ done >"$work_directory/cluster.toml"
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
 for name in "${node_names[@]}"; do
   "$script_directory/limit-memory.sh" "${MEMORY_LIMIT_MIB:-700}" quorate serve --config "$work_directory/cluster.toml" --node "$name" \
-    --data-dir "$work_directory/$name" --pprof --set gc_headroom=64MiB --set request_id_retention=1m --set request_id_memory=0 \
+    --data-dir "$work_directory/$name" --pprof --set request_id_retention=1m \
     --set log_retention=256MiB ${SERVER_OPTIONS:-} >"$work_directory/$name.log" 2>&1 &
 done
 
