@@ -109,7 +109,7 @@ func (l *Log) finishAppend(batch *appendBatch, err error) {
 	a.frameCount -= len(batch.frames)
 	if l.finishChange("append to the log", err) {
 		for i := range batch.frames {
-			l.recordDurable(&batch.frames[i].Header)
+			l.recordDurable(&batch.frames[i].Header, len(batch.frames[i].Data))
 			l.queuedBytes -= len(batch.frames[i].Data)
 		}
 		l.queued = l.queued[len(batch.frames):]

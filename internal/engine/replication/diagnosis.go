@@ -21,25 +21,24 @@ const (
 type transferSample struct {
 	at                           host.Time
 	appendedBytes, receivedBytes int64
-	// remainingCount is the number of entries that the replica lacks.
-	remainingCount float64
-	// unappliedCount is the number of entries that only the leader has applied.
-	unappliedCount float64
+	// remainingBytes is the log that the replica lacks, and unappliedBytes that which only the leader has applied. Counts of
+	// entries would say little of the time left, since their sizes differ a thousandfold.
+	remainingBytes, unappliedBytes float64
 }
 
-func (r *replica) countRemaining(log *Log) float64 {
-	return float64(log.Last.Index - min(r.Received, log.Last.Index))
+func (r *replica) estimateRemainingBytes(log *Log) float64 {
+	return log.frameTimes.estimateBytesAfter(r.Received)
 }
 
-func (r *replica) countUnapplied(log *Log) float64 {
-	return float64(log.Applied.Index - min(r.Applied, log.Applied.Index))
+func (r *replica) estimateUnappliedBytes(log *Log) float64 {
+	return max(log.frameTimes.estimateBytesAfter(r.Applied)-log.frameTimes.estimateBytesAfter(log.Applied.Index), 0)
 }
 
 // sampleTransfer keeps two samples, of which the first is at least transferSampleInterval older than the second.
 // A restart discards them, since an outage says nothing about the rate that follows it.
 func (p *Progress) sampleTransfer(now host.Time, r *replica, shouldRestart bool) {
 	sample := transferSample{
-		now, p.log.appendedBytes, int64(r.ReceivedBytes), r.countRemaining(p.log), r.countUnapplied(p.log),
+		now, p.log.appendedBytes, int64(r.ReceivedBytes), r.estimateRemainingBytes(p.log), r.estimateUnappliedBytes(p.log),
 	}
 	switch {
 	case shouldRestart:
@@ -75,17 +74,17 @@ func (p *Progress) explainCopy(now host.Time, r *replica) string {
 }
 
 func (p *Progress) explainApply(now host.Time, r *replica) string {
-	first, unappliedCount := r.samples[0], r.countUnapplied(p.log)
-	timeLeft := estimateTimeLeft(now-first.at, first.unappliedCount, unappliedCount)
-	return fmt.Sprintf("it has the log, and still has to apply %.0f entries%s", unappliedCount, timeLeft)
+	first, unappliedCount := r.samples[0], p.log.Applied.Index-min(r.Applied, p.log.Applied.Index)
+	timeLeft := estimateTimeLeft(now-first.at, first.unappliedBytes, r.estimateUnappliedBytes(p.log))
+	return fmt.Sprintf("it has the log, and still has to apply %d entries%s", unappliedCount, timeLeft)
 }
 
-// estimateTimeLeft returns a suffix for a backlog that has fallen from firstCount to count within elapsed, or else "".
-func estimateTimeLeft(elapsed time.Duration, firstCount, count float64) string {
-	if count >= firstCount {
+// estimateTimeLeft returns a suffix for a backlog that has fallen from firstBytes to byteCount within elapsed, or else "".
+func estimateTimeLeft(elapsed time.Duration, firstBytes, byteCount float64) string {
+	if byteCount >= firstBytes {
 		return ""
 	}
-	return ", " + formatTimeLeft(elapsed.Seconds()*count/(firstCount-count))
+	return ", " + formatTimeLeft(elapsed.Seconds()*byteCount/(firstBytes-byteCount))
 }
 
 func formatTimeLeft(seconds float64) string {
@@ -209,10 +208,10 @@ func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration,
 		cause = fmt.Sprintf("its disk takes %v for a write", r.WriteDuration.Round(time.Millisecond))
 	case isLinkLimited:
 		cause = "probably waiting for the link or the CPU of the leader " + p.state.GetNodeName(p.state.Leader)
-		timeLeft = estimateTimeLeft(now-first.at, first.remainingCount, r.countRemaining(p.log))
+		timeLeft = estimateTimeLeft(now-first.at, first.remainingBytes, r.estimateRemainingBytes(p.log))
 	case receiveRate > appendRate:
 		cause = "catching up from " + source
-		timeLeft = estimateTimeLeft(now-first.at, first.remainingCount, r.countRemaining(p.log))
+		timeLeft = estimateTimeLeft(now-first.at, first.remainingBytes, r.estimateRemainingBytes(p.log))
 	case r.IsDiskSlow:
 		cause = "its disk is slower than the write rate"
 	case receiveRate == 0:

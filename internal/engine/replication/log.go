@@ -114,7 +114,7 @@ func OpenLog(h host.Host, disk storage.Log, store storage.Store, options Options
 		l.trimAt = h.Now() + firstTrimDelay
 	}
 	for i := range state.Headers {
-		l.recordDurable(&state.Headers[i])
+		l.recordDurable(&state.Headers[i], 0)
 	}
 	l.Last = l.Durable
 	return l, nil
@@ -195,12 +195,12 @@ func (l *Log) finishChange(action string, err error) bool {
 	return true
 }
 
-func (l *Log) recordDurable(header *logentry.Header) {
+func (l *Log) recordDurable(header *logentry.Header, byteCount int) {
 	l.Durable = header.Last()
 	l.CommitIndex = max(l.CommitIndex, header.CommitIndex)
 	l.committed.provenIndex = max(l.committed.provenIndex, header.CommitIndex)
 	l.MaxUnixMillis = max(l.MaxUnixMillis, header.UnixMillis)
-	l.frameTimes.addFrame(header)
+	l.frameTimes.addFrame(header, byteCount)
 	if end := &l.epochEnds[len(l.epochEnds)-1]; end.Epoch == header.Epoch {
 		*end = l.Durable
 	} else {
