@@ -27,8 +27,8 @@ const (
 	tableBytesPerLargeFilterByte = 12
 	// The smallest filter has one part in filterSizeRange of smallBytes.
 	filterSizeRange = 64
-	// The first scan has one goroutine for each processorsPerScanner processors.
-	processorsPerScanner = 4
+	// The first scan has one goroutine for each processorsPerScanner processors. A replica needs less than the rest.
+	processorsPerScanner = 2
 )
 
 // rowFilter has no false negatives for the rows that are in Pebble and that no record of the write buffer hides.
