@@ -70,7 +70,7 @@ func (w *workload) drawDocumentOperation(operation *api.Operation, isBlind bool)
 			operation.TTLSeconds = 1
 		}
 	} else if w.random.drawBool(0.7) {
-		operation.Condition = api.Unconditional
+		operation.Condition, operation.Version = api.Unconditional, api.Position{}
 		operation.FieldConditions = append(operation.FieldConditions, w.drawFieldCondition())
 	}
 	if w.random.drawBool(0.25) {
