@@ -32,7 +32,7 @@ type BenchDataFlags struct {
 	Dir            string   `placeholder:"D" help:"Directory of a running 'quorate dev'. It replaces --addr and receives the faults."`
 	Gateway        []string `placeholder:"[NAME=]HOST:PORT" help:"Client addresses to spread the connections over (default: the routers of --dir or --addr, or else all reachable data nodes)."`
 	Direct         bool     `help:"Connect to the data nodes even if there are routers."`
-	Workload       string   `default:"booking" enum:"booking,put" help:"Workload: booking or put."`
+	Workload       string   `default:"booking" enum:"booking,documents,put" help:"Workload: booking, documents (with patches, indexes and queries, in tables that it creates) or put."`
 	Keys           int      `default:"1000000" help:"Number of preloaded bookings, or of keys for put."`
 	Sailings       int      `default:"20000" help:"Number of sailings."`
 	Incompressible bool     `help:"Write values of random bytes instead of JSON."`

@@ -40,6 +40,17 @@ func TestBenchMeasuresInterference(t *testing.T) {
 	assert.Equal(t, "0", row["Exits"])
 }
 
+func TestBenchPatchesAndQueriesDocuments(t *testing.T) {
+	c := startCluster(t)
+	// The command fails unless every answer is right, and verify finds the indexes equal to their table.
+	result := runJSON[bench.Result](c.shell, "bench", "--quiet", "--workload=documents", "--keys=200", "--sailings=10",
+		"--hot-key-share=0.2", "--connections=4", "--rate=300", "--warmup=0s", "--duration=1s", "--scope=majority")
+	assert.Positive(t, result.Summary.Queries.Count)
+	indexes, err := c.database.ListIndexes(t.Context(), "document_bookings")
+	require.NoError(t, err)
+	assert.Len(t, indexes, 3)
+}
+
 func TestBenchWritesExtraPuts(t *testing.T) {
 	c := startCluster(t)
 	result := runJSON[bench.Result](c.shell, "bench", "--quiet", "--workload=put", "--keys=1", "--extra-puts=7",

@@ -30,7 +30,7 @@ func (w *workload) applyReceipt(r *request, receipt resp.Value) (api.Position, e
 	if own == nil || !own.version.Less(position) {
 		return position, nil
 	}
-	if r.version.Less(own.version) {
+	if r.kind != kindPatch && r.version.Less(own.version) {
 		return position, fmt.Errorf("IFVERSION %v succeeded at %v, after version %v", r.version, position, own.version)
 	}
 	own.version = position
@@ -40,6 +40,9 @@ func (w *workload) applyReceipt(r *request, receipt resp.Value) (api.Position, e
 // applyConflict records a CONFLICT reply to r, and returns an error if no other write can have caused it. A new
 // booking's key is unique and capacity never runs out, so only updates can conflict.
 func (w *workload) applyConflict(r *request, reply resp.Value) error {
+	if r.kind == kindPatch {
+		return w.checkPatchConflict(r, reply)
+	}
 	own := w.findBooking(r.keyID)
 	if r.kind == kindCancel && own != nil {
 		own.hasCancelConflict = true

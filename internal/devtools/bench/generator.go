@@ -237,6 +237,8 @@ func (g *generator) applyReply(answered *request, reply resp.Value) (failure str
 	case reply.Type == resp.TypeError:
 		// A resend follows only a lost connection, so this is nearly always the only attempt.
 		return api.ParseAttemptError(reply.GetText()).Error()
+	case answered.kind == kindQuery:
+		violation = g.workload.checkQuery(answered, reply)
 	case answered.kind == kindGet || answered.kind == kindAmendRead:
 		violation = g.workload.applyRead(answered, reply)
 	default:

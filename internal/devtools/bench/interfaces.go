@@ -117,7 +117,7 @@ func (t *interfaceTimer) listTimingCases(ctx context.Context, cursor client.Posi
 	for i := range httpPuts {
 		httpPuts[i] = object{"operation": "put", "table": testTable, "key": formatKey("timed", i), "value": getSmallValue()}
 	}
-	return []timingCase{
+	return append([]timingCase{
 		{"GET, 200 B", []string{"GET", testTable, smallKey}, object{"table": testTable, "key": smallKey},
 			newGetCall(smallKey, client.ReadOptions{}), "get rows " + smallKey, ""},
 		{"GET STALE, 200 B", []string{"GET", testTable, smallKey, "STALE", "1000"}, object{
@@ -151,7 +151,7 @@ func (t *interfaceTimer) listTimingCases(ctx context.Context, cursor client.Posi
 		newReplaceCase("PUT IFEXISTS, 1 MiB", "timed-small", getLargeValue()),
 		{"TXN, 1,000 PUTs", buildTransaction("PUT", "timed", 0, getSmallValue()), object{"operations": httpPuts},
 			func() error { return discardResult(t.client.Commit(ctx, client.WriteOptions{}, puts...)) }, "", ""},
-	}
+	}, t.listDocumentCases(ctx)...)
 }
 
 func discardResult[T any](_ T, err error) error { return err }
@@ -176,6 +176,9 @@ func TimeInterfaces(
 	t := &interfaceTimer{prepared, executable}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := t.prepareDocuments(ctx); err != nil {
+		return err
+	}
 	// CHANGES reads the 10,000 changes that follow this write.
 	receipt, err := t.client.Put(ctx, testTable, "timed-small", nil)
 	for i := 0; err == nil && i < 10; i++ {

@@ -116,6 +116,7 @@ type Measurements struct {
 	// SingleWrites counts again the writes that are no amendment, and so take one request.
 	SingleWrites    Histogram      `json:"single_writes"`
 	Reads           Histogram      `json:"reads"`
+	Queries         Histogram      `json:"queries,omitempty"`
 	SchedulingDelay Histogram      `json:"scheduling_delay"`
 	FailureDelay    Histogram      `json:"failure_delay,omitempty"`
 	Stages          StageSamples   `json:"stages"`
@@ -139,6 +140,7 @@ func (m *Measurements) addMeasurements(other *Measurements) {
 		m.Intervals[i].addInterval(&other.Intervals[i])
 	}
 	m.Reads.addHistogram(other.Reads)
+	m.Queries.addHistogram(other.Queries)
 	m.SingleWrites.addHistogram(other.SingleWrites)
 	m.SchedulingDelay.addHistogram(other.SchedulingDelay)
 	m.FailureDelay.addHistogram(other.FailureDelay)

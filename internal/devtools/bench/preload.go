@@ -44,7 +44,7 @@ func Preload(ctx context.Context, options Options) error {
 func (c *coordinator) prepareDataSet(ctx context.Context) error {
 	session := newSession(c.dialer)
 	defer session.close()
-	isBooking := c.Workload == WorkloadBooking
+	isBooking := c.hasBookings()
 	markerKey, description := "bench:data-set:"+c.Workload, fmt.Sprintf("--keys %d", c.KeyCount)
 	if isBooking {
 		description += fmt.Sprintf(" --sailings %d", c.SailingCount)
@@ -55,7 +55,12 @@ func (c *coordinator) prepareDataSet(ctx context.Context) error {
 	if c.UUIDKeys {
 		description += " --uuid-keys"
 	}
-	marker, err := session.executeCommand(ctx, "GET", c.schema.bookings, markerKey)
+	markerTable := c.schema.bookings
+	if c.Workload == WorkloadDocuments {
+		markerTable = c.schema.sailings // An indexed table takes only JSON.
+		description = "--workload documents " + description
+	}
+	marker, err := session.executeCommand(ctx, "GET", markerTable, markerKey)
 	skip := c.SkipPreload || c.ShardCount > 1
 	switch existing := marker.GetField("value").GetText(); {
 	case err != nil:
@@ -66,14 +71,14 @@ func (c *coordinator) prepareDataSet(ctx context.Context) error {
 		return fmt.Errorf("the cluster was preloaded with %q, not %q; use the same values or another --table-prefix",
 			existing, description)
 	case skip:
-		return fmt.Errorf("the booking workload needs its data set; run `quorate bench preload %s` first", description)
+		return fmt.Errorf("the %s workload needs its data set; run `quorate bench preload %s` first", c.Workload, description)
 	}
 	start := time.Now()
 	if err := c.writeDataSet(ctx); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
 	c.printProgress("preloaded %d keys in %.1f s", c.KeyCount, time.Since(start).Seconds())
-	_, err = session.executeCommand(ctx, "PUT", c.schema.bookings, markerKey, description, "SCOPE", setupScope)
+	_, err = session.executeCommand(ctx, "PUT", markerTable, markerKey, description, "SCOPE", setupScope)
 	return err
 }
 
@@ -81,7 +86,8 @@ func (c *coordinator) writeDataSet(ctx context.Context) error {
 	reserved := make([]atomic.Int64, c.SailingCount)
 	err := c.writeRows(ctx, "keys", c.KeyCount, func(buffer []byte, index int, random *rand.Rand) []byte {
 		row := request{kind: kindPut, keyID: uint64(index), document: document{seed: random.Uint64(), size: meanValueSize}}
-		if c.Workload == WorkloadBooking {
+		if c.hasBookings() {
+			row.document.indexedFields = c.getIndexedFields(row.keyID)
 			row.kind = kindBook
 			row.document.size = drawValueSize(random)
 			row.document.reservation = reservation{int32(index % c.SailingCount), int32(1 + index%maxQuantity)}
@@ -89,7 +95,7 @@ func (c *coordinator) writeDataSet(ctx context.Context) error {
 		}
 		return c.schema.appendPut(buffer, &row)
 	})
-	if err != nil || c.Workload != WorkloadBooking {
+	if err != nil || !c.hasBookings() {
 		return err
 	}
 	if c.SteadyRows {

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -118,7 +117,7 @@ func (s *sample) compareReply(schema *schema, reply resp.Value) error {
 		return fmt.Errorf("the deleted key exists with version %v", version)
 	case version.Less(s.position):
 		return fmt.Errorf("the key has the older version %v", version)
-	case version == s.position && !bytes.Equal(value.Bytes, schema.appendValue(s.request.document, nil)):
+	case version == s.position && !schema.hasWrittenValue(&s.request, value.Bytes):
 		return errors.New("the value differs from the one written")
 	}
 	return nil

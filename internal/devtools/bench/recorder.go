@@ -48,16 +48,18 @@ func (r *recorder) findInterval(elapsed time.Duration) *Interval {
 }
 
 func (r *recorder) recordLatency(finished *request, now time.Duration, bin uint32) {
-	if finished.kind != kindGet {
+	if !finished.kind.isRead() {
 		r.recent.Surviving.addCount(bin, 1)
 	}
-	isSingleWrite := finished.kind != kindGet && finished.kind != kindAmendRead && finished.kind != kindAmendWrite
+	isSingleWrite := !finished.kind.isRead() && finished.kind != kindAmendRead && finished.kind != kindAmendWrite
 	if isSingleWrite && r.findInterval(finished.intendedTime) != nil {
 		r.measurements.SingleWrites.addCount(bin, 1)
 	}
 	overlapsRequest := func(span Span) bool { return span.overlaps(finished.intendedTime-r.settings.RecoveryTime, now) }
 	switch interval := r.findInterval(finished.intendedTime); {
 	case interval == nil:
+	case finished.kind == kindQuery:
+		r.measurements.Queries.addCount(bin, 1)
 	case finished.kind == kindGet:
 		r.measurements.Reads.addCount(bin, 1)
 	case slices.ContainsFunc(r.gatewayFaults[finished.gatewayIndex], overlapsRequest):
@@ -71,7 +73,7 @@ func (r *recorder) recordLatency(finished *request, now time.Duration, bin uint3
 func (r *recorder) recordSuccess(finished *request, now time.Duration, reply resp.Value) {
 	r.recordLatency(finished, now, findBin(now-finished.intendedTime))
 	switch {
-	case finished.kind == kindGet:
+	case finished.kind.isRead():
 	case reply.Type != resp.TypeError:
 		r.recordReceipt(finished, now, reply)
 	case finished.intendedTime >= 0:

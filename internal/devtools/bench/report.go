@@ -50,9 +50,14 @@ func (r *Result) FormatSummary() string {
 		text.AddRow("  successful writes", "%s", formatPercentiles(summary.SuccessfulWrites))
 	}
 	text.addFigures("", &summary.WriteFigures)
-	if summary.Reads.Count > 0 {
+	if summary.Reads.Count > 0 && settings.Workload == WorkloadBooking {
 		text.AddRow("  without amendments", "%s", formatPercentiles(summary.SingleWrites))
+	}
+	if summary.Reads.Count > 0 {
 		text.AddRow("reads", "%s", formatPercentiles(summary.Reads))
+	}
+	if summary.Queries.Count > 0 {
+		text.AddRow("queries", "%s", formatPercentiles(summary.Queries))
 	}
 	text.AddRow("first step", "%.3f%% of receipts outside faults", 100*summary.FirstStepShare)
 	for _, receipts := range summary.Receipts {

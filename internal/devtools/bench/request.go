@@ -23,7 +23,12 @@ const (
 	kindAmendRead
 	kindAmendWrite
 	kindGet
+	kindPatch
+	kindQuery
 )
+
+// isRead reports whether an operation of kind k only reads.
+func (k requestKind) isRead() bool { return k == kindGet || k == kindQuery }
 
 // Key prefixes. The benchmark touches no key that does not start with "bench:".
 const (
@@ -67,6 +72,9 @@ type schema struct {
 
 func newSchema(settings *Settings) *schema {
 	prefix := settings.TablePrefix
+	if settings.Workload == WorkloadDocuments {
+		prefix += documentTablePrefix
+	}
 	s := &schema{
 		bookings: prefix + "bookings", sailings: prefix + "sailings", events: prefix + "events",
 		scope: settings.Scope, hasUUIDKeys: settings.UUIDKeys, ttl: settings.TTL, appendValue: document.appendJSON,
@@ -97,6 +105,10 @@ func (s *schema) appendRequest(buffer []byte, r *request) []byte {
 	case kindAmendWrite:
 		buffer = s.appendPut(resp.AppendArrayHeader(buffer, 10+flagCount), r)
 		return s.appendOptions(appendIfVersion(buffer, r.version), r)
+	case kindPatch:
+		return s.appendOptions(s.appendPatch(resp.AppendArrayHeader(buffer, 8+flagCount), r), r)
+	case kindQuery:
+		return s.appendQuery(buffer, r)
 	case kindBook:
 		buffer = s.appendCapacityChange(resp.AppendArrayHeader(buffer, 16+flagCount), r, -r.document.quantity)
 		buffer = resp.AppendBulk(resp.AppendBulk(buffer, "MIN"), "0")

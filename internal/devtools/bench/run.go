@@ -147,13 +147,19 @@ func (o *Options) normalizeOptions() error {
 	return nil
 }
 
-// probeCluster writes to each table of the workload, measures the round trip and returns the leader.
+// probeCluster creates the tables of the documents workload. It writes to each table of the workload, measures
+// the round trip and returns the leader.
 func (c *coordinator) probeCluster(ctx context.Context) (leader string, err error) {
 	session := newSession(c.dialer)
 	defer session.close()
 	session.retryTimeout = probeTimeout
+	if c.Workload == WorkloadDocuments {
+		if err := c.prepareDocumentTables(ctx, session); err != nil {
+			return "", err
+		}
+	}
 	tables := []string{c.schema.bookings}
-	if c.Workload == WorkloadBooking {
+	if c.hasBookings() {
 		tables = append(tables, c.schema.sailings, c.schema.events)
 	}
 	for _, table := range tables {
@@ -289,7 +295,7 @@ func (c *coordinator) handleMessage(message *generatorMessage) {
 }
 
 func (c *coordinator) checkCluster(ctx context.Context) {
-	if c.Workload == WorkloadBooking {
+	if c.hasBookings() {
 		c.measurements.addCheck(runCheck("capacity_conservation", func(check *Check) error {
 			return c.checkConservation(ctx, check)
 		}))

@@ -15,8 +15,9 @@ import (
 
 // Workload names.
 const (
-	WorkloadBooking = "booking"
-	WorkloadPut     = "put"
+	WorkloadBooking   = "booking"
+	WorkloadDocuments = "documents"
+	WorkloadPut       = "put"
 )
 
 const (
@@ -67,8 +68,8 @@ type Settings struct {
 	TTL time.Duration `json:"ttl_ns,omitempty"`
 	// ExtraPutCount makes each write of the put workload a transaction with that many more puts of small values.
 	ExtraPutCount int `json:"extra_put_count,omitempty"`
-	// HotKeyShare is the fraction of writes that is redirected to one key: a PUT of one key, or a
-	// booking on one sailing.
+	// HotKeyShare is the fraction of writes that is redirected to one key: a PUT of one key, a
+	// booking on one sailing, or in the documents workload a patch of one booking.
 	HotKeyShare float64 `json:"hot_key_share"`
 
 	ConnectionCount int `json:"connection_count"`
@@ -137,12 +138,19 @@ func (s *Settings) Validate() error {
 // listDataSetProblems validates the settings that Preload uses.
 func (s *Settings) listDataSetProblems() (problems problemList) {
 	problems.requireValid(len(s.Gateways) > 0, "no gateway address is given")
-	problems.requireValid(s.Workload == WorkloadBooking || s.Workload == WorkloadPut,
-		"workload is %q; expected booking or put", s.Workload)
+	problems.requireValid(s.hasBookings() || s.Workload == WorkloadPut,
+		"workload is %q; expected booking, documents or put", s.Workload)
+	problems.requireValid(s.Workload != WorkloadDocuments || !s.Incompressible,
+		"the documents workload needs JSON, so its values cannot be incompressible")
 	problems.requireValid(s.KeyCount > 0, "key count is %d; expected at least 1", s.KeyCount)
 	problems.requireValid(s.SailingCount > 0 && s.SailingCount <= maxSailingCount, "sailing count is %d; expected 1 to %d",
 		s.SailingCount, maxSailingCount)
 	return problems
+}
+
+// hasBookings reports whether the workload books, amends, tracks and cancels.
+func (s *Settings) hasBookings() bool {
+	return s.Workload == WorkloadBooking || s.Workload == WorkloadDocuments
 }
 
 type problemList []error

@@ -22,6 +22,7 @@ type Summary struct {
 	// SingleWrites omits the amendments, which begin with a read.
 	SingleWrites Percentiles `json:"single_writes"`
 	Reads        Percentiles `json:"reads"`
+	Queries      Percentiles `json:"queries,omitzero"`
 	// SuccessfulWrites omits the failed writes. FailureDelay is the time until a failed request's error.
 	SuccessfulWrites Percentiles `json:"successful_writes"`
 	FailureDelay     Percentiles `json:"failure_delay"`
@@ -116,6 +117,7 @@ func (r *Result) computeSummary() {
 	}
 	slices.SortFunc(m.Receipts, func(a, b ReceiptCount) int { return cmp.Compare(b.Count, a.Count) })
 	figures, reads := m.ComputeFigures(0, settings.Duration), m.Reads.computePercentiles()
+	queries := m.Queries.computePercentiles()
 	successCount := figures.Writes.Count - failedCount
 	successes := sumIntervals(m.Intervals).combineLatencies()
 	delete(successes, infiniteBin)
@@ -124,12 +126,13 @@ func (r *Result) computeSummary() {
 		FailureDelay:     m.FailureDelay.computePercentiles(),
 		WritesPerSecond:  float64(successCount) / settings.Duration.Seconds(),
 		CommitsPerSecond: float64(successCount-m.ConflictCount) / settings.Duration.Seconds(),
-		SuccessRate: computeRatio(successCount+reads.Count-int64(m.Reads[infiniteBin]),
-			figures.Writes.Count+reads.Count),
+		SuccessRate: computeRatio(successCount+reads.Count+queries.Count-int64(m.Reads[infiniteBin]+m.Queries[infiniteBin]),
+			figures.Writes.Count+reads.Count+queries.Count),
 		WriteFigures:    figures,
 		FirstStepShare:  computeRatio(healthyFirstStepCount, healthyReceiptCount),
 		Transitions:     computeTransitions(m.Intervals),
 		Reads:           reads,
+		Queries:         queries,
 		SingleWrites:    m.SingleWrites.computePercentiles(),
 		SchedulingDelay: m.SchedulingDelay.computePercentiles(),
 		Stages:          m.Stages.computeReport(),

@@ -42,6 +42,7 @@ type document struct {
 	seed uint64
 	size int32 // At least minValueSize.
 	reservation
+	indexedFields
 }
 
 // reservation is the capacity that a booking holds.
@@ -70,9 +71,14 @@ func (d document) appendJSON(buffer []byte) []byte {
 		buffer = append(append(buffer, prefix...), words[random.Uint64()>>32*uint64(len(words))>>32]...)
 	}
 	buffer = d.appendReservation(buffer)
-	appendNumber(`,"reference":"TF`, 12)
-	appendNumber(`","customer_id":"C`, 7)
-	appendWord(`","status":"`, statuses)
+	if d.customerNumber == 0 {
+		appendNumber(`,"reference":"TF`, 12)
+		appendNumber(customerField, customerDigits)
+	} else {
+		buffer = appendDigits(append(buffer, `,"reference":"TF`...), hashKeyID(d.reference), referenceDigits)
+		buffer = appendDigits(append(buffer, customerField...), uint64(d.customerNumber), customerDigits)
+	}
+	appendWord(statusField, statuses)
 	appendWord(`","origin":"`, portCodes)
 	appendWord(`","destination":"`, portCodes)
 	appendNumber(`","updated_at":17`, 11)

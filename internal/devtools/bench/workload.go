@@ -64,10 +64,14 @@ func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Ui
 
 // getOperationsPerWrite returns the mean number of results of drawRequest for each write among them.
 func (w *workload) getOperationsPerWrite() float64 {
-	if w.settings.Workload == WorkloadBooking {
+	switch w.settings.Workload {
+	case WorkloadBooking:
 		return 1 + readsPerWrite
+	case WorkloadDocuments:
+		return 1 + readsPerWrite + queriesPerWrite
+	default:
+		return 1
 	}
-	return 1
 }
 
 // drawRequest returns the first request of a new operation.
@@ -83,15 +87,24 @@ func (w *workload) drawRequest(intendedTime time.Duration) request {
 		return r
 	}
 	r.document.size = drawValueSize(w.random)
+	hasDocuments := w.settings.Workload == WorkloadDocuments
 	switch choice := w.random.Float64() * w.getOperationsPerWrite(); {
+	case choice >= 1+readsPerWrite && hasDocuments:
+		w.selectBooking(&r, kindQuery)
+		r.document.indexedFields = w.settings.getIndexedFields(r.keyID)
 	case choice >= 1:
 		w.selectBooking(&r, kindGet)
+	case useHotKey && hasDocuments:
+		w.drawPatch(&r)
 	case useHotKey:
 		w.createBooking(&r, 0)
 	case choice < bookShare:
 		w.createBooking(&r, w.drawSailing(intendedTime))
 	case choice < bookShare+amendShare:
 		w.selectBooking(&r, kindAmendRead)
+		if hasDocuments {
+			w.drawPatch(&r)
+		}
 	case choice < bookShare+amendShare+trackShare:
 		w.selectBooking(&r, kindTrack)
 		if w.settings.SteadyRows {
@@ -146,6 +159,7 @@ func (w *workload) createBooking(r *request, sailing int32) {
 	r.kind = kindBook
 	r.keyID = w.firstKeyID + w.bookingCount
 	r.document.reservation = reservation{sailing, 1 + w.random.Int32N(maxQuantity)}
+	r.document.indexedFields = w.settings.getIndexedFields(r.keyID)
 	w.bookingCount++
 	*w.findBooking(r.keyID) = booking{reservation: r.document.reservation}
 }

@@ -23,7 +23,8 @@ func TestValuesAreJSONOfSpecifiedSizes(t *testing.T) {
 	totalSize, largeCount := 0, 0
 	for range valueCount {
 		d := document{
-			random.Uint64(), drawValueSize(random), reservation{random.Int32N(maxSailingCount), random.Int32N(maxQuantity + 1)},
+			seed: random.Uint64(), size: drawValueSize(random),
+			reservation: reservation{random.Int32N(maxSailingCount), random.Int32N(maxQuantity + 1)},
 		}
 		value = d.appendJSON(value[:0])
 		require.Len(t, value, int(d.size))
@@ -43,7 +44,7 @@ func TestValuesAreJSONOfSpecifiedSizes(t *testing.T) {
 func TestIncompressibleValuesKeepSizeAndReservation(t *testing.T) {
 	schema := newSchema(&Settings{Incompressible: true})
 	for size := range int32(16) {
-		d := document{uint64(size), minValueSize + size, reservation{size, 3}}
+		d := document{seed: uint64(size), size: minValueSize + size, reservation: reservation{size, 3}}
 		value := schema.appendValue(d, nil)
 		require.Len(t, value, int(d.size))
 		parsed, ok := parseReservation(value)
