@@ -85,7 +85,7 @@ type Controller struct {
 	pendingWriteCount int
 }
 
-// IsShedding reports whether the open loops of any user are limited.
+// IsShedding reports whether the requests of any user are being refused for overload.
 func (c *Controller) IsShedding() bool { return c.isShedding.Load() }
 
 // IsCongested reports whether any user is shed, or has a backlog of longDelay.
@@ -134,7 +134,7 @@ func (c *Controller) sampleShares(now host.Time) {
 	for _, value := range c.shares.Range {
 		s := value.(*Share)
 		s.takeSample(now)
-		isShedding = isShedding || s.isRefusing || s.shedder.isActive()
+		isShedding = isShedding || now < s.refusesUntil || s.shedder.isActive()
 		isCongested = isCongested || s.backlog.Load() > s.getLongBacklog()
 	}
 	c.isShedding.Store(isShedding)

@@ -62,6 +62,9 @@ func (q *Queue[R]) ReleaseRequests(now host.Time, release func(request R, refusa
 			if mustWait {
 				return false
 			}
+			if refusal == ErrOverloaded {
+				queue.share.refusesUntil = now + longDelay
+			}
 			release(queue.requests.PopFront(), refusal)
 		}
 		delete(q.byShare, queue.share)

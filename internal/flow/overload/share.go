@@ -31,9 +31,8 @@ type Share struct {
 	timeouts       timeoutEstimate
 	// ageLimit is the time.Duration of timeouts at the last sample.
 	ageLimit atomic.Int64
-	// isRefusing lasts until longDelay after refusedAt, which is the end of the last sample with a refusal.
-	isRefusing bool
-	refusedAt  host.Time
+	// refusesUntil is longDelay after the last refusal for overload.
+	refusesUntil host.Time
 }
 
 // Ticket is a request's part of the backlog. It must not be copied between TrySubmit and Release.
@@ -94,9 +93,8 @@ func (s *Share) takeSample(now host.Time) {
 	}
 	refusedCost := s.refusedCost.Swap(0)
 	if refusedCost > 0 {
-		s.refusedAt = now
+		s.refusesUntil = now + longDelay
 	}
-	s.isRefusing = refusedCost > 0 || (s.isRefusing && now-s.refusedAt < longDelay)
 	s.ageLimit.Store(int64(s.timeouts.getAgeLimit(now)))
 	s.shedder.observeSample(&sample{
 		end: now, servedCost: s.servedCost, refusedCost: refusedCost, rate: rate, meanRate: s.rate,

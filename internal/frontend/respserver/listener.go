@@ -98,7 +98,9 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 			return fmt.Errorf("listener returned a %T, expected a *clientlistener.Conn", accepted)
 		}
 		s.registry.startGroup.Add(1)
-		if tlsConfig == nil {
+		// Clients that time out dial again, and even a connection without TLS costs as much as several requests. While
+		// requests are refused, it takes its turn like a handshake, so the established connections keep their CPU time.
+		if tlsConfig == nil && !s.service.IsShedding() {
 			go s.startConnection(tcp.Context, tcp, nil)
 			continue
 		}

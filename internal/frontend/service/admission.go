@@ -105,7 +105,7 @@ func (a *Admission) CountPending() int32 { return a.pendingCount.Load() }
 // GetLastCallTime returns the time at which the last admitted call arrived.
 func (a *Admission) GetLastCallTime() host.Time { return a.admittedAt }
 
-// IsShedding reports whether the calls of open loops are being refused.
+// IsShedding reports whether requests are being refused for overload.
 func (s *Service) IsShedding() bool { return s.overload.IsShedding() }
 
 func (s *Service) advanceOverload() (deadline host.Time) {
