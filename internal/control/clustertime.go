@@ -163,25 +163,22 @@ func (c *clusterClock) encodeClusterTime() []byte {
 	return wire.AppendInt(nil, c.time.GetUpperBound(c.now).UnixMicro())
 }
 
-// encodeClockOffsets returns what each member with a recent sample must add to its wall clock to get the cluster time.
-// A sample is older than its arrival, so the sum is an upper bound. Unlike a time, an offset does not age in transit.
-func (c *clusterClock) encodeClockOffsets(samples *clockSamples) []byte {
-	nodes, unixMicros := samples.selectRecent(c.members.Without(c.self), c.now), c.time.GetUpperBound(c.now).UnixMicro()
-	encoded := wire.AppendUint(make([]byte, 0, 4*api.MaxMembers), uint64(nodes))
-	for node := range nodes.All() {
-		sample := &samples.samples[node]
-		encoded = wire.AppendInt(encoded, unixMicros-sample.unixMicros-(c.now-sample.receivedAt).Microseconds())
+// encodeClockOffset returns whether node has a recent sample, and then what it must add to its wall clock to get the
+// cluster time. A sample is older than its arrival, so the sum is an upper bound. Unlike a time, an offset does not age
+// in transit.
+func (c *clusterClock) encodeClockOffset(samples *clockSamples, node api.NodeID) []byte {
+	if samples.selectRecent(api.NodeSet(0).With(node), c.now) == 0 {
+		return wire.AppendBool(nil, false)
 	}
-	return encoded
+	sample, unixMicros := &samples.samples[node], c.time.GetUpperBound(c.now).UnixMicro()
+	return wire.AppendInt(wire.AppendBool(nil, true), unixMicros-sample.unixMicros-(c.now-sample.receivedAt).Microseconds())
 }
 
-// findClockOffset takes a result of encodeClockOffsets.
-func findClockOffset(encoded []byte, self api.NodeID) (offsetMicros int64, isFound bool) {
+// decodeClockOffset takes a result of encodeClockOffset.
+func decodeClockOffset(encoded []byte) (offsetMicros int64, isFound bool) {
 	reader := wire.NewReader(encoded)
-	for node := range api.NodeSet(reader.Uint()).All() {
-		if offset := reader.Int(); node == self {
-			offsetMicros, isFound = offset, true
-		}
+	if isFound = reader.Bool(); isFound {
+		offsetMicros = reader.Int()
 	}
 	return offsetMicros, isFound && reader.Err() == nil
 }
@@ -190,11 +187,11 @@ func findClockOffset(encoded []byte, self api.NodeID) (offsetMicros int64, isFou
 // as it lasts. The upper bound corrects a member whose own clock has run ahead.
 func (c *clusterClock) adoptClusterTime(heartbeat *message) {
 	earliest, latest := heartbeat.unixMicros, int64(math.MaxInt64)
-	offsetMicros, hasOffset := findClockOffset(heartbeat.clockOffsets, c.self)
+	offsetMicros, hasOffset := decodeClockOffset(heartbeat.clockOffset)
 	switch {
 	case earliest == 0:
 		return
-	case len(heartbeat.clockOffsets) == 0: // Before cluster version 5, nothing else could correct this member.
+	case len(heartbeat.clockOffset) == 0: // Before cluster version 5, nothing else could correct this member.
 		latest = earliest
 	case hasOffset:
 		latest = c.host.WallTime().UnixMicro() + offsetMicros

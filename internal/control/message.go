@@ -23,7 +23,7 @@ type messageKind uint8
 const (
 	kindRaft           messageKind = iota + 1 // body: a Raft message; stamps: all
 	kindProposal                              // body: a proposal, for the controller
-	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: all; body: cluster time, lease, slow nodes[, probe[, hold[, clock offsets]]]
+	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: some voters'; body: cluster time, lease, slow nodes[, probe[, hold[, clock offset]]]
 	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport]
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
@@ -75,8 +75,8 @@ type message struct {
 	leaseLength time.Duration
 	probe       probeReport
 	isProbe     bool
-	// clockOffsets is a result of encodeClockOffsets. It is empty before cluster version 5.
-	clockOffsets []byte
+	// clockOffset is a result of encodeClockOffset. It is empty before cluster version 5.
+	clockOffset []byte
 	// hold.EndsAt is relative to the time of sending.
 	hold      metadata.Hold
 	slowNodes api.NodeSet
@@ -141,7 +141,7 @@ func (m *message) decodeBody() error {
 			m.hold.StepTimeout = time.Duration(min(reader.Uint(), uint64(time.Hour)))
 		}
 		if m.kind == kindHeartbeat && reader.Len() > 0 {
-			m.clockOffsets = reader.Bytes()
+			m.clockOffset = reader.Bytes()
 		}
 		if m.kind == kindPromise && reader.Len() > 0 {
 			m.probe.delay = time.Duration(min(reader.Uint(), uint64(time.Hour)))

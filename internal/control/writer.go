@@ -33,7 +33,11 @@ func (w *diskWriter) isStalled() bool {
 // advance takes the time of the last heartbeat that this node has answered.
 func (w *diskWriter) advance(leaderHeardAt host.Time) {
 	// Stamps normally travel on lease heartbeats and promises, at no cost in messages.
-	if w.now >= leaderHeardAt+w.options.getRaftTick() && w.takeTick(&w.gossipAt, w.options.Lease) {
+	silenceTimeout := w.options.getRaftTick()
+	if w.readReplicas.Contains(w.self) {
+		silenceTimeout *= readReplicaHeartbeatDivisor
+	}
+	if w.now >= leaderHeardAt+silenceTimeout && w.takeTick(&w.gossipAt, w.options.Lease) {
 		w.gossipStamp()
 	}
 	switch {

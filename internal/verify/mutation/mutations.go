@@ -162,7 +162,7 @@ var mutations = []mutation{
 	disableCondition("ttl_awaits_second_clock", "engine/sequencing.go", "b.receivedAt >= view.Time.CheckedAt"),
 	{"frame_uses_cluster_time", "engine/batcher.go", "b.readTime()", "b.host.WallTime().UnixMilli()"},
 	{"sole_member_has_second_clock", "control/clustertime.go", "c.anchor.carryForward(own)", "own"},
-	forceCondition("heartbeat_time_is_a_lower_bound", "control/clustertime.go", "len(heartbeat.clockOffsets) == 0"),
+	forceCondition("heartbeat_time_is_a_lower_bound", "control/clustertime.go", "len(heartbeat.clockOffset) == 0"),
 	{"clock_offset_corrects_member", "control/clustertime.go", "c.host.WallTime().UnixMicro() + offsetMicros", "math.MaxInt64 + 0*offsetMicros"},
 	{"delayed_answer_keeps_upper_bound", "control/clustertime.go", "max(own.unixMicros-s.unixMicros,", "max(math.MaxInt64,"},
 	{"frame_time_is_not_carried", "engine/clustertime.go", "time.UnixMicro(clusterTime.PassedMicros)",

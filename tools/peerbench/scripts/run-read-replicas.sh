@@ -1,0 +1,87 @@
+#!/usr/bin/env bash
+# Measures what read replicas cost and give. The quorate in PATH is the server and the generator.
+#   writes: 9+1 nodes without and with 21 read replicas, three of them paused, alternately.
+#   reads:  STALE reads on 1 to READ_REPLICA_COUNT read replicas, each on one core of REPLICA_CORES.
+# VOTER_CORES has the voters and the generators, and REPLICA_CORES, a list with commas, the read replicas.
+set -euo pipefail
+(($# == 2)) || { echo "usage: $0 writes|reads WORK_DIRECTORY" >&2; exit 2; }
+mode=$1 directory=$2
+[[ ! -e $directory ]] || { echo "WORK_DIRECTORY $directory already exists" >&2; exit 1; }
+: "${VOTER_CORES:=0-15}" "${REPLICA_CORES:=$(seq -s, 16 31)}" "${BASE_PORT:=25000}" "${RATE:=20000}" "${DURATION:=30s}"
+: "${READ_REPLICA_COUNT:=8}" "${READ_COUNT:=1000000}" "${ROUND_COUNT:=3}"
+export QUORATE_ADDR=127.0.0.1:$BASE_PORT
+
+list_field() { jq -r ".nodes[] | select(.role == \"$1\") | .$2" "$directory/cluster.json"; }
+
+start_cluster() {
+  taskset -c "$VOTER_CORES" quorate dev --dir "$directory" --no-proxy --base-port "$BASE_PORT" \
+    --set log_retention=64MiB --set block_cache=32MiB --set write_buffer=32MiB --set row_cache=32MiB "$@" \
+    >"$directory.log" 2>&1 &
+  cluster_pid=$!
+  until grep -q "is ready" "$directory.log"; do
+    kill -0 "$cluster_pid"
+    sleep 0.2
+  done
+}
+
+stop_cluster() {
+  [[ -z ${cluster_pid:-} ]] || { kill "$cluster_pid" && wait "$cluster_pid"; } || true
+  cluster_pid=
+  rm -rf "$directory" "$directory.log"
+}
+trap stop_cluster EXIT
+
+measure_writes() {
+  local label=$1
+  taskset -c "$VOTER_CORES" quorate bench --dir "$directory" --workload put --keys 100000 --rate "$RATE" \
+    --duration "$DURATION" --gateway "$(list_field data client_address | paste -sd,)" --skip-cluster-checks --json --quiet |
+    jq -r --arg case "$label" '.summary as $s | "\($case): \($s.writes_per_second)/s, p50 \($s.writes.p50_ms) ms, " +
+      "p99 \($s.writes.p99_ms) ms, strict share \($s.first_step_share_outside_faults), " +
+      "leader cores \(.shards[0].usage.nodes.a1.cores)"'
+}
+
+run_writes() {
+  start_cluster
+  measure_writes "no read replicas"
+  stop_cluster
+  start_cluster --read-replicas dr=21
+  for pid in $(list_field read_replica pid); do taskset -acp "$REPLICA_CORES" "$pid" >/dev/null; done
+  # The root of the group's feed is among the paused ones.
+  local paused
+  paused=$(quorate status --json |
+    jq -r '[.nodes[] | select(.read_replica)] | sort_by(.source // "dr" | startswith("dr")) | .[:3] | map(.name) | .[]')
+  (sleep 4 && for name in $paused; do quorate fault --dir "$directory" pause "$name" >/dev/null; done) &
+  measure_writes "21 read replicas, 3 paused"
+  stop_cluster
+}
+
+read_cpu_ticks() { awk '{ total += $14 + $15 } END { print total }' "${@/#//proc/}"; }
+
+run_reads() {
+  start_cluster --groups a=3 --no-witness --read-replicas "dr=$READ_REPLICA_COUNT"
+  jq -nc 'range(50000) | {key: ("000000000000\(.)" | .[-12:]), value: {id: ., notes: ("cargo \(.) " * 20)}}' |
+    quorate import - --table bookings >/dev/null
+  mapfile -t pids < <(list_field read_replica pid)
+  mapfile -t addresses < <(list_field read_replica client_address)
+  mapfile -t voter_stats < <(list_field data pid | sed 's,$,/stat,')
+  IFS=, read -ra cores <<<"$REPLICA_CORES"
+  for i in "${!pids[@]}"; do taskset -acp "${cores[i % ${#cores[@]}]}" "${pids[i]}" >/dev/null; done
+  for ((count = 1; count <= READ_REPLICA_COUNT; count++)); do
+    local stats=("${pids[@]/%//stat}") generators=() start_micros=${EPOCHREALTIME/./}
+    local start_ticks start_voter_ticks
+    start_ticks=$(read_cpu_ticks "${stats[@]::count}") start_voter_ticks=$(read_cpu_ticks "${voter_stats[@]}")
+    for address in "${addresses[@]::count}"; do
+      taskset -c "$VOTER_CORES" redis-benchmark -p "${address##*:}" -c 50 -P 16 -r 50000 -n "$READ_COUNT" -q \
+        GET bookings __rand_int__ STALE 1000 >/dev/null 2>&1 &
+      generators+=($!)
+    done
+    wait "${generators[@]}"
+    local micros=$((${EPOCHREALTIME/./} - start_micros)) total=$((count * READ_COUNT))
+    echo "$count read replicas: $((total * 1000000 / micros)) reads/s," \
+      "$((total * 100 / ($(read_cpu_ticks "${stats[@]::count}") - start_ticks))) per CPU second;" \
+      "the voters used $((($(read_cpu_ticks "${voter_stats[@]}") - start_voter_ticks) * 1000000 / micros))% of a core"
+  done
+  stop_cluster
+}
+
+for ((round = 0; round < ROUND_COUNT; round++)); do "run_$mode"; done
