@@ -154,7 +154,11 @@ func (s *survivor) checkKeepable() error {
 	}
 	state := &s.logState
 	_, isExtended := s.log.(extendedLog)
-	if !isExtended && state.Last.Index > state.Base.Index && state.Last.Index >= s.store.GetApplied().Index {
+	continuesStore := !isExtended && state.Last.Index >= s.store.GetApplied().Index
+	if continuesStore && state.Base.Index == 0 {
+		return nil
+	}
+	if continuesStore && state.Last.Index > state.Base.Index {
 		frames, err := s.log.Read(state.Last.Index, 1)
 		if err != nil || frames[0].CommitIndex >= state.Base.Index {
 			return err
@@ -170,6 +174,8 @@ func (r *Recovery) addInterruptedLosses() error {
 	if interrupted == nil || interrupted.ClusterID != r.State.ClusterID {
 		return err
 	}
+	r.inputWarnings = append(r.inputWarnings, "an earlier recovery of this directory was interrupted, so the list of "+
+		"writes that were committed without a decision may be incomplete")
 	r.Losses = slices.DeleteFunc(r.Losses, func(loss metadata.Loss) bool {
 		return slices.ContainsFunc(interrupted.Losses, func(other metadata.Loss) bool {
 			return other.Epoch == loss.Epoch && other.AfterIndex == loss.AfterIndex && slices.Equal(other.Tables, loss.Tables)

@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/scope"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
@@ -52,18 +53,29 @@ func recoverRows(t *testing.T, paths ...string) (rows []string, losses []metadat
 	require.NoError(t, created.openFiles(target.Directory))
 	require.NotEqual(t, "old", created.State.ClusterID)
 	require.True(t, created.State.History.Contains(created.store.GetApplied()))
-	stored, _, err := created.store.ReadRange(storage.RangeQuery{Table: 1, Limit: 100})
-	require.NoError(t, errors.Join(err, created.closeFiles()))
+	rows, losses = listRows(t, created.store), listLosses(t, created.State)
+	require.NoError(t, created.closeFiles())
+	requireSameInPlace(t, paths, rows, losses)
+	return rows, losses
+}
+
+func listRows(t *testing.T, data *kvstore.Store) (rows []string) {
+	stored, _, err := data.ReadRange(storage.RangeQuery{Table: 1, Limit: 100})
+	require.NoError(t, err)
 	for _, row := range stored {
 		rows = append(rows, fmt.Sprintf("%s@%s", row.Key, row.Version))
 	}
-	// The new cluster's epoch is random, so LastEpoch is checked here and omitted from the result.
-	for _, loss := range created.State.Losses {
-		require.Less(t, loss.LastEpoch, created.State.Epoch)
+	return rows
+}
+
+// listLosses checks LastEpoch and omits it from the result, because the new cluster's epoch is random.
+func listLosses(t *testing.T, state *metadata.State) (losses []metadata.Loss) {
+	for _, loss := range state.Losses {
+		require.Less(t, loss.LastEpoch, state.Epoch)
 		loss.LastEpoch = 0
 		losses = append(losses, loss)
 	}
-	return rows, losses
+	return losses
 }
 
 func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {

@@ -90,7 +90,7 @@ func (r *Recovery) checkSetAside() (err error) {
 			switch last := r.findLastOmitted(files.listEnds()); {
 			case last == api.Position{}:
 			case files.isUsed:
-				r.setAsideWarnings = append(r.setAsideWarnings, fmt.Sprintf(
+				r.inputWarnings = append(r.inputWarnings, fmt.Sprintf(
 					"the set-aside files in %s are used up to their damage; their later writes, up to %v, are omitted",
 					files.Path, last))
 			default:

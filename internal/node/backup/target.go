@@ -79,13 +79,13 @@ type Result struct {
 	// appendedCount is the number of entries of mergeEpoch.
 	appendedCount uint64
 	// omittedNames holds the names of Replay.OmittedTables.
-	omittedNames     []string
-	setAsideWarnings []string
+	omittedNames  []string
+	inputWarnings []string
 }
 
 // ListWarnings says what the result lacks of its inputs, or of the catalog at Position.
 func (r *Result) ListWarnings() (warnings []string) {
-	warnings = slices.Clone(r.setAsideWarnings)
+	warnings = slices.Clone(r.inputWarnings)
 	if r.LacksCatalog {
 		warnings = append(warnings, fmt.Sprintf("some changes of users, scopes or tables before position %v are in none of "+
 			"the inputs. Check the users, their rights and the tables' settings", r.Position))

@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+)
+
+func copyDirectories(t *testing.T, paths []string) (copies []string) {
+	for _, path := range paths {
+		copies = append(copies, t.TempDir())
+		require.NoError(t, os.CopyFS(copies[len(copies)-1], os.DirFS(path)))
+	}
+	return copies
+}
+
+// convertInPlace returns the holder's directory.
+func convertInPlace(ctx context.Context, t *testing.T, paths ...string) (_ *Recovery, path string, _ error) {
+	recovery, err := OpenRecovery(paths)
+	require.NoError(t, err)
+	err = recovery.ConvertInPlace(ctx, recovery.State.Members)
+	require.NoError(t, recovery.Close())
+	return recovery, recovery.holder.directory.Path, err
+}
+
+// requireSameInPlace recovers copies of paths in place. The holder's store, and one that replays the holder's log as
+// another survivor does, must both have what CreateCluster has produced.
+func requireSameInPlace(t *testing.T, paths, expectedRows []string, expectedLosses []metadata.Loss) {
+	recovery, path, err := convertInPlace(t.Context(), t, copyDirectories(t, paths)...)
+	if slices.ContainsFunc(recovery.holder.setAside, func(files *setAsideFiles) bool { return files.isUsed }) {
+		require.ErrorContains(t, err, "cannot keep its store")
+		return
+	}
+	require.NoError(t, err)
+	holder := &survivor{}
+	require.NoError(t, holder.openFiles(path))
+	defer func() { require.NoError(t, holder.closeFiles()) }()
+	require.Equal(t, "old", holder.State.ReplacedClusterID)
+	require.Equal(t, holder.store.GetApplied(), holder.logState.Last)
+	require.Equal(t, expectedRows, listRows(t, holder.store))
+	require.Equal(t, expectedLosses, listLosses(t, holder.State))
+
+	frames, err := holder.log.Read(1, chunkBytes)
+	require.NoError(t, err)
+	var skipped []uint64
+	for i := range frames {
+		require.True(t, holder.State.History.Contains(frames[i].Last()))
+		skipped = append(skipped, frames[i].ListSkipped()...)
+	}
+	slices.Sort(skipped)
+	replayed, err := kvstore.Open(t.TempDir(), kvstore.Options{})
+	require.NoError(t, err)
+	require.NoError(t, replayed.Apply(frames, slices.Compact(skipped)))
+	require.Equal(t, expectedRows, listRows(t, replayed))
+	require.NoError(t, replayed.Close())
+}
+
+// writeSurvivorsOfTwoLengths returns the directories of b1, which has two writes, and of b2, which has the first.
+func writeSurvivorsOfTwoLengths(t *testing.T) (longer, shorter string) {
+	members := []metadata.Member{{Name: "b1", Group: "b"}, {Name: "b2", Group: "b"}}
+	state, err := metadata.NewState("old", members, []metadata.Table{{Name: "t"}}, nil)
+	require.NoError(t, err)
+	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}}
+	frames := []logentry.Frame{newFrame(1, 1, "first"), newFrame(1, 2, "second")}
+	return writeSurvivor(t, state, "b1", appendFrames(frames...)), writeSurvivor(t, state, "b2", appendFrames(frames[0]))
+}
+
+func joinCluster(t *testing.T, path string, token JoinToken) error {
+	recovery, err := OpenRecovery([]string{path})
+	require.NoError(t, err)
+	return errors.Join(recovery.JoinCluster(token), recovery.Close())
+}
+
+func TestSurvivorThatIsAheadOfTheNewClusterDoesNotJoinIt(t *testing.T) {
+	longer, shorter := writeSurvivorsOfTwoLengths(t)
+	recovery, _, err := convertInPlace(t.Context(), t, shorter)
+	require.NoError(t, err)
+	var token JoinToken
+	require.NoError(t, token.UnmarshalText([]byte(recovery.Join.String())))
+	require.ErrorContains(t, joinCluster(t, longer, token), "holds writes up to 1:2")
+	require.ErrorContains(t, joinCluster(t, shorter, token), "already belongs")
+	rows, _ := recoverRows(t, longer)
+	require.Equal(t, []string{"first@1:1", "second@1:2"}, rows)
+	for _, text := range []string{"", "@1:1", "cluster", "cluster@1"} {
+		require.ErrorContains(t, token.UnmarshalText([]byte(text)), "invalid token")
+	}
+}
+
+func TestInterruptedRecoveryInPlaceStopsTheNodeAndKeepsItsLosses(t *testing.T) {
+	longer, _ := writeSurvivorsOfTwoLengths(t)
+	checkMark := func() error {
+		directory, err := datadir.Lock(longer)
+		require.NoError(t, err)
+		return errors.Join(directory.CheckNoRecovery(), directory.Close())
+	}
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _, err := convertInPlace(canceled, t, longer)
+	require.ErrorIs(t, err, context.Canceled)
+	require.ErrorContains(t, checkMark(), "was interrupted")
+
+	recovery, _, err := convertInPlace(t.Context(), t, longer)
+	require.NoError(t, err)
+	require.NoError(t, checkMark())
+	require.Contains(t, recovery.ListWarnings()[0], "interrupted")
+	require.True(t, recovery.State.IsLost(api.Position{Epoch: 1, Index: 3}))
+	require.False(t, recovery.State.IsLost(api.Position{Epoch: 1, Index: 2}))
+}
+
+// The record by which the checkpoint has skipped an entry may follow the survivor's log.
+func TestSurvivorWithoutALogAfterItsCheckpointKeepsNoStore(t *testing.T) {
+	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
+	require.NoError(t, err)
+	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}}
+	frame := newFrame(1, 1, "skipped")
+	path := writeSurvivor(t, state, "b1", func(log storage.Log) error { return log.Reset(frame.Last()) })
+	data, err := kvstore.Open(datadir.GetStorePath(path), kvstore.Options{})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(data.Apply([]logentry.Frame{frame}, []uint64{1}), data.Flush(), data.Close()))
+	_, _, err = convertInPlace(t.Context(), t, path)
+	require.ErrorContains(t, err, "cannot keep its store")
+}
