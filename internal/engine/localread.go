@@ -98,7 +98,7 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		applied := store.GetApplied()
 		response, err = storeread.ReadRows(store, tables, request, store.IsFenced(table))
 		_, addedAfter := findIntent(store, table, request)
-		isUndecided = hasIntent || addedAfter != addedBefore || (request.Kind == api.KindQuery && !isUnchanged(&response, applied))
+		isUndecided = hasIntent || addedAfter != addedBefore || (request.Kind == api.KindQuery && !storeread.IsOfOneState(&response, applied))
 		if response.RequiredByteLimit == 0 {
 			response.InDoubt = isFenced || store.IsFenced(table)
 			response.UnixMillis = unixMillis
@@ -109,13 +109,6 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		read.done(response, !isUndecided && !isDropped(store, tables))
 	})
 	return true
-}
-
-// isUnchanged reports whether the rows of a QUERY are those of the state in which it has read the index, which followed
-// applied. A resumed write has an earlier version, but was an intent. An index that is not ready may be on the leader.
-func isUnchanged(response *api.Response, applied api.Position) bool {
-	isNewer := func(row api.Row) bool { return applied.Less(row.Version) }
-	return response.Error == nil && !slices.ContainsFunc(response.Rows, isNewer)
 }
 
 func isDropped(store storage.Store, tables storeread.Tables) bool {

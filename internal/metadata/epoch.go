@@ -63,6 +63,7 @@ func (s *State) setLeader(command *SetLeader) error {
 		s.recordTornLogLosses(previous, winner.Position.Index, winner.coverage)
 	}
 	s.updatePendingLosses(previous, winner.Position.Index, winner.coverage)
+	s.rebuildIndexes()
 	s.recordLostMerges()
 	s.addFailoverChecks(winner.coverage)
 	s.Leader = winner.Node

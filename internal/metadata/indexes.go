@@ -129,12 +129,19 @@ func (s *State) failIndex(command *FailIndex) error {
 	return nil
 }
 
-// rebuildIndexes gives each index of tables a new, empty table. It precedes a merge that may omit a committed write and
-// keep a later one, which then removes the wrong entries, or takes a unique value that is still in use.
-func (s *State) rebuildIndexes(tables []api.TableID) {
+// rebuildIndexes follows a failover that may have lost committed writes. It gives each index behind a fence of their epoch a
+// new, empty table. That merge may omit a write and keep a later one, which would remove the wrong entries, or take a
+// unique value that is still in use.
+func (s *State) rebuildIndexes() {
+	var tables []api.TableID
+	for i := range s.Fences {
+		if s.FindPendingLoss(s.Fences[i].Epoch) != nil {
+			tables = append(tables, s.Fences[i].GetTables()...)
+		}
+	}
 	previousID := s.NextTable
-	for _, parent := range tables {
-		for _, table := range s.ListIndexes(parent) {
+	for _, table := range slices.Clone(s.Tables) {
+		if table.Index != nil && slices.Contains(tables, table.Index.Parent) {
 			s.RemoveTable(table.ID)
 			s.addIndexTable(table.Index)
 		}

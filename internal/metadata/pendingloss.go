@@ -139,7 +139,6 @@ func (s *State) TakePendingLosses() (losses []Loss) {
 		if fence := s.FindFence(pending.Epoch); fence != nil {
 			fence.HasPendingLoss = true
 			fenced = fence.GetTables()
-			s.rebuildIndexes(fenced)
 		}
 		loss := Loss{Epoch: pending.Epoch, AfterIndex: pending.AfterIndex, IsPossible: true}
 		var tables []api.TableID

@@ -177,3 +177,10 @@ func JoinRows(request *api.Request, response *api.Response, getRow func(offset i
 	}
 	return true
 }
+
+// IsOfOneState reports whether the rows of a QUERY are those of the state in which it has read the index. The store had
+// applied that position before, and the table has had no intent since: a resumed write keeps its earlier version.
+func IsOfOneState(response *api.Response, applied api.Position) bool {
+	isNewer := func(row api.Row) bool { return applied.Less(row.Version) }
+	return response.Error == nil && !slices.ContainsFunc(response.Rows, isNewer)
+}

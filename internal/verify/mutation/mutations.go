@@ -396,6 +396,27 @@ var mutations = []mutation{
 	disableCondition("voter_releases_unusable_pin", "engine/rebuild/holders.go", "h.unusableHolders.Contains(from)"),
 	disableCondition("group_shares_one_feed", "engine/replication/catchup.go", "peer != api.NoNode"),
 
+	// Indexes.
+	{"write_reads_indexed_row", "engine/txn/evaluate/transaction.go", " || first.readsDocument)", ")"},
+	{"write_follows_new_index", "engine/txn/sequencer.go", "request.setIndexes(s.catalog, true)", ""},
+	{"fence_refuses_indexed_write", "engine/txn/checks.go", " && t.indexes == nil", ""},
+	{"unique_owner_follows_overlay", "engine/txn/index_writes.go", "s.readKey(&key, read.Key)", ""},
+	{"removal_keeps_other_owner", "engine/txn/evaluate/indexes.go", "owner.Value.Found &&", "!change.isRemoval && owner.Value.Found &&"},
+	{"expiry_removes_entries", "engine/txn/evaluate/expiry.go", "indexed.addEdit(environment, result)", "_ = result"},
+	{"merge_ignores_index_tables", "engine/merge/evidence.go", "write.ListRowWrites()", "write.Writes"},
+	disableCondition("build_awaits_earlier_writes", "engine/txn/index_build.go", "s.appliedIndex < build.barrierIndex"),
+	disableCondition("build_awaits_suspended_writes", "engine/txn/index_build.go", "logIndex <= lastIndex"),
+	forceCondition("build_awaits_merge", "engine/txn/index_build.go", "t.fenceError == nil"),
+	{"build_follows_overlay", "engine/txn/index_build.go", "&s.dependencies); link != nil {", "&s.dependencies); false {"},
+	{"build_depends_on_changed_row", "engine/txn/index_build.go", "row.key, &s.dependencies)", "row.key, nil)"},
+	disableCondition("build_restarts_after_abort", "engine/txn/index_build.go", "build.outcome.Error != nil"),
+	disableCondition("query_needs_ready_index", "engine/storeread/query.go", "!index.DecodeProgress(progress.Data).IsReady"),
+	{"query_follows_overlay_entries", "engine/txn/read.go", "s.overlay.indexKeys.selectKeys(&selector)", ""},
+	{"query_follows_overlay_rows", "engine/txn/query.go", "s.readKey(&key, name)", ""},
+	disableCondition("local_query_reads_one_state", "engine/storeread/query.go", "applied.Less(row.Version)"),
+	forceCondition("fenced_query_rereads_index", "engine/storeread/query.go", "!isFenced"),
+	{"pending_loss_rebuilds_indexes", "metadata/epoch.go", "s.rebuildIndexes()", ""},
+
 	// Membership.
 	{"deleted_node_keeps_membership", "control/raftlog.go", "g.isDeleted = true", ""},
 	{"deleted_node_campaigns", "control/raftgroup.go", "g.applyEntries(m.GetEntries()))", "g.applyEntries(m.GetEntries()))\nif g.isDeleted { return }"},

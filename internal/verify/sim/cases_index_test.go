@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// createIndex returns once the leader knows the index of indexDefinitions called name.
+func (s *scenario) createIndex(table, name string) {
+	s.t.Helper()
+	command := metadata.Command{CreateIndex: &metadata.IndexCommand{Table: table, Index: *findIndexDefinition(name)}}
+	s.proposeOn(s.findLeader(), command, nil)
+	s.requireCondition(func() bool { return s.state.FindIndex(s.state.FindTable(table).ID, name) != nil })
+	s.runFor(20 * time.Millisecond)
+}
+
+// queryKeys returns the keys of an index's rows, once it is ready.
+func (s *scenario) queryKeys(table, name string) (keys []string) {
+	s.t.Helper()
+	id := s.state.FindIndex(s.state.FindTable(table).ID, name).ID
+	s.requireCondition(func() bool { return s.readIndexProgress(s.findLeader().process.store, id).IsReady })
+	for _, returned := range s.requireSuccess(s.startCall(s.findLeader().name, newFullQuery(table, name))).Rows {
+		keys = append(keys, string(returned.Key))
+	}
+	return keys
+}
+
+func (s *scenario) requireNotReady(table, name string) {
+	s.t.Helper()
+	query := s.startCall(s.findLeader().name, newFullQuery(table, name))
+	s.requireError(api.CodeRefused, query)
+	require.Equal(s.t, api.ErrorIndexNotReady, query.Response.Error.Reason)
+}
+
+func newReferencePut(table, key string, reference int) api.Operation {
+	return newPut(table, key, fmt.Sprintf(`{"reference":%d}`, reference))
+}
+
+func TestBuildAwaitsAWriteThatWasSuspendedBeforeTheIndex(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	waiting := s.startSuspendedWrite(longAllScope, newReferencePut("bookings", "held", 1))
+	s.createIndex("bookings", "reference")
+	s.runFor(time.Second)
+	s.requireNotReady("bookings", "reference")
+	s.startNodes("c3")
+	s.requireSuccess(waiting)
+	require.Equal(t, []string{"held"}, s.queryKeys("bookings", "reference"))
+}
+
+func TestBuildAwaitsAnUnappliedWrite(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	leader := s.findLeader()
+	leader.setStalled(true, host.QueueApply)
+	s.commitWrite("majority", newReferencePut("bookings", "unapplied", 1))
+	s.createIndex("bookings", "reference")
+	leader.setStalled(false, host.QueueApply)
+	require.Equal(t, []string{"unapplied"}, s.queryKeys("bookings", "reference"))
+}
+
+func TestBuildAwaitsTheMerge(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.createOrphan(newReferencePut("events", "orphan", 1))
+	s.createIndex("events", "reference")
+	s.runFor(time.Second)
+	s.requireNotReady("events", "reference")
+	s.restartUntilLifted("a1")
+	require.Equal(t, []string{"orphan"}, s.queryKeys("events", "reference"))
+}
+
+func TestFencedTableWithAnIndexRefusesEveryWriteAndMergesItsEntries(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.createIndex("events", "reference")
+	s.commitWrite("majority", newReferencePut("events", "moved", 1), newReferencePut("events", "other", 2))
+	s.queryKeys("events", "reference")
+	_, leader := s.createOrphan(newReferencePut("events", "moved", 3))
+	s.requireError(api.CodeRefused, s.startCall(leader, newWrite("majority", newReferencePut("events", "duplicate", 3))))
+	require.True(t, s.requireSuccess(s.startCall(leader, newFullQuery("events", "reference"))).InDoubt)
+	s.restartUntilLifted("a1")
+	require.Equal(t, []string{"other", "moved"}, s.queryKeys("events", "reference"))
+}
+
+// Two rows have one value, and the build has passed only the first when the second gives it up.
+func TestRemovalDuringABuildKeepsTheEntryOfAnotherRow(t *testing.T) {
+	s := newScenario(t, threeByThree, func(options *engine.Options) { options.IndexBuildRows = 1 })
+	for i := range 200 {
+		s.commitWrite("majority", newReferencePut("bookings", fmt.Sprintf("k%03d", i), i%199))
+	}
+	s.createIndex("bookings", "reference")
+	require.Less(t, s.eventCounts["index_batch_logged"], 100)
+	s.commitWrite("majority", newReferencePut("bookings", "k199", 199))
+	require.Len(t, s.queryKeys("bookings", "reference"), 200)
+}
+
+// The build reads a row of a write that then aborts, and a duplicate that only this write has.
+func TestBuildRestartsWhenAWriteThatItHasReadAborts(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.commitWrite("majority", newReferencePut("bookings", "k", 1))
+	leader := s.findLeader()
+	leader.setStalled(true, host.QueueBulk)
+	s.createIndex("bookings", "reference")
+	s.killNodes("c3")
+	aborted := s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=150ms)", newReferencePut("bookings", "k", 2)))
+	s.runFor(10 * time.Millisecond)
+	leader.setStalled(false, host.QueueBulk)
+	s.requireError(api.CodeAborted, aborted)
+	require.Positive(t, s.eventCounts["index_build_row_changed"])
+	require.Equal(t, []string{"k"}, s.queryKeys("bookings", "reference"))
+}
+
+func TestDuplicateOfAWriteThatAbortsIsNoConflict(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.createIndex("bookings", "reference")
+	s.queryKeys("bookings", "reference")
+	s.killNodes("c3")
+	aborted := s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=150ms)", newReferencePut("bookings", "first", 1)))
+	s.runFor(10 * time.Millisecond)
+	second := s.startCall("a1", newWrite("majority", newReferencePut("bookings", "second", 1)))
+	s.runFor(50 * time.Millisecond)
+	require.False(t, second.isCompleted())
+	s.requireError(api.CodeAborted, aborted)
+	s.requireSuccess(second)
+	require.Equal(t, []string{"second"}, s.queryKeys("bookings", "reference"))
+}
+
+func TestIndexesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	eventCounts := map[string]int{}
+	for _, first := range []uint64{firstIndexedSeed, firstDocumentSeed} {
+		for seed := first; seed < first+50; seed++ {
+			if seed%indexedSeedInterval >= indexedSeedCount {
+				continue
+			}
+			result := RunSeed(seed, nil)
+			assert.Nil(t, result.Failure, "seed %d: %v", seed, result.Failure)
+			for name, count := range result.EventCounts {
+				eventCounts[name] += count
+			}
+		}
+	}
+	for _, name := range []string{
+		"ready_index_checked", "query_checked", "index_conflict_checked", "failed_build_checked", "index_build_row_changed",
+		"orphan_merged", "write_resumed", "keys_expired",
+	} {
+		assert.Positive(t, eventCounts[name], name)
+	}
+}
+
+// The merge of such a fence may omit a write whose successor it keeps.
+func TestIndexBehindAFenceWithAPendingLossIsBuiltAgain(t *testing.T) {
+	s := newScenario(t, threeNodesAndWitness)
+	s.createIndex("events", "reference")
+	s.queryKeys("events", "reference")
+	parent := s.state.FindTable("events").ID
+	earlier := s.state.FindIndex(parent, "reference").ID
+	s.confineLog("a1")
+	s.commitWrite("async", newReferencePut("events", "k", 1))
+	s.killNodes("a1,b1")
+	s.network.removeAllFaults()
+	s.findNode("a1").unmountDisk()
+	s.startNodes("a1,b1")
+	s.waitForLeader(2)
+	require.True(t, s.state.Fences[0].HasPendingLoss)
+	require.NotEqual(t, earlier, s.state.FindIndex(parent, "reference").ID)
+	s.findNode("a1").mountDisk()
+	s.restartUntilLifted("a1")
+	require.Equal(t, []string{"k"}, s.queryKeys("events", "reference"))
+}
