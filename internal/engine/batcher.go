@@ -18,9 +18,6 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// Up to these sizes, encoding or compressing a frame costs less than handing it to a worker.
 	maxInlineEncodeBytes, maxInlineCompressBytes = 96 << 10, 4 << 10
-	// A frame costs every node a sync and two packets. So each waiting write adds frameIntervalPerWrite to the time
-	// between frames. See journal/cpu-per-write.md.
-	frameIntervalPerWrite = 6 * time.Microsecond
 )
 
 // batcher assigns indexes to the leader's entries and turns them into frames.
@@ -49,10 +46,8 @@ type batcher struct {
 	commitIndex, publishedIndex  uint64
 	// publishedAt is when the last frame or notice was sent.
 	framedAt, publishedAt host.Time
-	// pacer learns the time from sampledAt, when sampledIndex was framed, to its first remote confirmation.
-	pacer        pacing.Pacer
-	sampledIndex uint64
-	sampledAt    host.Time
+	// remoteIndex is the highest that any other node has confirmed.
+	remoteIndex uint64
 	// encoding holds, in index order, the frames that are not yet appended. Data is nil until encoded.
 	encoding deque.Deque[*logentry.Frame]
 	window   frameWindow
@@ -112,7 +107,6 @@ func (b *batcher) advance(now host.Time, waitingCount int, mayPublish, isHanding
 	switch {
 	case !b.isStarted:
 		return now + probeInterval
-	case len(b.entries) > 0 && waitingCount < pacing.MinRequestCount:
 	case len(b.entries) > 0:
 		deadline = b.framedAt + b.getFrameInterval(waitingCount)
 	case !mayPublish:
@@ -135,21 +129,19 @@ func (b *batcher) advance(now host.Time, waitingCount int, mayPublish, isHanding
 	return now + probeInterval
 }
 
-// getFrameInterval lets a frame grow while the leader's log is busy, since it could not be written sooner. The limit
-// keeps a slow disk on the leader from delaying the replicas. See journal/log-writer.md.
+// getFrameInterval counts a frame as in flight until this node and one other have stored it. A majority may be far away,
+// while a scope within the leader's group needs no more than that.
 func (b *batcher) getFrameInterval(waitingCount int) time.Duration {
-	if b.log.Durable != b.log.Last {
-		return max(b.pacer.GetInterval(), pacing.MaxInterval)
+	storedIndex := b.log.Durable.Index
+	if b.replicas != 0 {
+		storedIndex = min(storedIndex, b.remoteIndex)
 	}
-	if len(b.decided) > 0 {
-		return b.pacer.GetInterval() // Those writes have already waited for one frame.
-	}
-	return max(b.pacer.GetInterval(), min(time.Duration(waitingCount)*frameIntervalPerWrite, pacing.MaxInterval))
+	return pacing.GetInterval(b.options.BatchInterval, waitingCount, b.window.countAbove(storedIndex))
 }
 
 // announceCommit sends a notice, unless a frame is likely to carry the commit index soon.
 func (b *batcher) announceCommit(now host.Time) (deadline host.Time) {
-	deadline = b.publishedAt + 2*b.pacer.GetInterval()
+	deadline = b.publishedAt + 2*b.options.BatchInterval
 	if now < deadline {
 		return deadline
 	}
@@ -157,13 +149,6 @@ func (b *batcher) announceCommit(now host.Time) (deadline host.Time) {
 	b.publishedAt = now
 	b.publishedIndex = b.commitIndex
 	return b.framedAt + probeInterval
-}
-
-func (b *batcher) observeConfirm(now host.Time, durableIndex uint64) {
-	if b.sampledIndex != 0 && durableIndex >= b.sampledIndex {
-		b.pacer.ObserveRoundTrip(now - b.sampledAt)
-		b.sampledIndex = 0
-	}
 }
 
 func (b *batcher) cutFrame(now host.Time) {
@@ -186,10 +171,6 @@ func (b *batcher) cutFrame(now host.Time) {
 	b.framedAt = now
 	b.publishedAt = now
 	b.publishedIndex = b.commitIndex
-	if b.sampledIndex == 0 {
-		b.sampledIndex = b.lastIndex
-		b.sampledAt = now
-	}
 	b.window.frames.PushBack(sentFrame{b.lastIndex, now})
 	b.unreplicated.Add(b.lastIndex, size)
 	b.states.ObserveAppend(now, b.lastIndex, size)

@@ -10,18 +10,19 @@ import (
 	"github.com/tervola/quorate/internal/flow/pacing"
 )
 
-func TestFrameWaitsForTheRunningWriteWithinALimit(t *testing.T) {
-	b := &batcher{log: new(replication.Log), pacer: pacing.Pacer{MinInterval: time.Microsecond}}
-	b.log.Last.Index = 1
-	require.Equal(t, pacing.MaxInterval, b.getFrameInterval(0))
-	b.log.Durable = b.log.Last
-	require.Equal(t, time.Microsecond, b.getFrameInterval(0))
-}
-
-func TestFrameIntervalGrowsWithTheLoadUnlessADecisionWaits(t *testing.T) {
-	b := &batcher{log: new(replication.Log), pacer: pacing.Pacer{MinInterval: time.Microsecond}}
-	require.Equal(t, 100*frameIntervalPerWrite, b.getFrameInterval(100))
-	require.Equal(t, pacing.MaxInterval, b.getFrameInterval(100_000))
-	b.decided = []uint64{1}
-	require.Equal(t, time.Microsecond, b.getFrameInterval(100_000))
+func TestFrameWaitsWhileTooManyAreInFlight(t *testing.T) {
+	b := &batcher{log: new(replication.Log), options: &Options{BatchInterval: time.Microsecond}, replicas: 0b110}
+	for index := range uint64(pacing.MaxBatchCount) {
+		b.window.frames.PushBack(sentFrame{lastIndex: index + 1})
+	}
+	require.Zero(t, b.getFrameInterval(pacing.MinRequestCount-1))
+	for _, test := range []struct {
+		localIndex, remoteIndex uint64
+		expected                time.Duration
+	}{{0, 4, pacing.MaxInterval}, {4, 0, pacing.MaxInterval}, {1, 1, time.Microsecond}} {
+		b.log.Durable.Index, b.remoteIndex = test.localIndex, test.remoteIndex
+		require.Equal(t, test.expected, b.getFrameInterval(pacing.MinRequestCount), "%+v", test)
+	}
+	b.replicas, b.remoteIndex = 0, 0
+	require.Equal(t, time.Microsecond, b.getFrameInterval(pacing.MinRequestCount), "a single node")
 }

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"sort"
+
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
@@ -26,6 +28,11 @@ type frameWindow struct {
 type sentFrame struct {
 	lastIndex uint64
 	cutAt     host.Time
+}
+
+// countAbove returns how many frames end above index.
+func (w *frameWindow) countAbove(index uint64) int {
+	return w.frames.Len() - sort.Search(w.frames.Len(), func(i int) bool { return w.frames.At(i).lastIndex > index })
 }
 
 // releaseSafe removes the frames up to safeIndex. listHolders returns the nodes that have confirmed an index.

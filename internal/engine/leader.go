@@ -108,7 +108,6 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	l.clock.frameTime = time.UnixMilli(e.log.MaxUnixMillis)
 	l.batcher.readTime = func() int64 { return l.clock.readFrameTime(&e.view.Time) }
 	l.batcher.readClockOffset = l.clock.getFrameOffset
-	l.batcher.pacer.MinInterval = config.Options.BatchInterval
 	l.progress = replication.NewProgress(e.log, l.replicas)
 	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)

@@ -53,7 +53,7 @@ func (e *Engine) receiveReplication(from api.NodeID, payload []byte) error {
 	case message.Confirm != nil:
 		e.sender.HandleConfirm(now, from, message.Session, message.Confirm)
 		if e.leader != nil {
-			e.leader.batcher.observeConfirm(now, message.Confirm.Durable)
+			e.leader.batcher.remoteIndex = max(e.leader.batcher.remoteIndex, message.Confirm.Durable)
 			e.leader.progress.HandleConfirm(now, from, message.Session, message.Confirm, e.leader.getFreshIndex())
 			e.sender.SetRedirected(from, e.leader.progress.IsRedirected(from))
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
@@ -13,30 +14,28 @@ import (
 const (
 	// A batch ends with the request that takes its weight to maxBatchBytes.
 	maxBatchBytes = forward.MaxBatchBytes
-	// Batches are paced only while pacingCallCount calls are in flight and less than pacingBytes is queued.
-	pacingCallCount = pacing.MinRequestCount
-	pacingBytes     = 128 << 10
+	// Batches are paced only while less than pacingBytes is queued.
+	pacingBytes = 128 << 10
 )
 
-// GetNextBatchTime returns the time at which the next batch is due. It may be in the past.
-func (g *Gateway) GetNextBatchTime() host.Time {
-	if len(g.stream.inFlight) < pacingCallCount {
-		return 0
-	}
-	return g.stream.sentAt + g.pacer.GetInterval()
+// getBatchInterval counts a batch as in flight until a reply says that it is sequenced.
+func (g *Gateway) getBatchInterval() time.Duration {
+	return pacing.GetInterval(g.options.BatchInterval, len(g.stream.inFlight), g.stream.unsequenced.Len())
 }
+
+// GetNextBatchTime returns the time at which the next batch is due. It may be in the past.
+func (g *Gateway) GetNextBatchTime() host.Time { return g.stream.sentAt + g.getBatchInterval() }
 
 // getPacingDeadline returns the time until which the queued calls wait. After a batch of paced calls they wait up to
 // twice as long, for the caller's next ones: two batches would otherwise leave in each interval.
 func (g *Gateway) getPacingDeadline(now host.Time) host.Time {
-	nextBatchAt := g.GetNextBatchTime()
 	switch {
-	case g.pacedAt == now || nextBatchAt == 0:
+	case g.pacedAt == now:
 		return 0
 	case g.pacedAt == g.stream.sentAt:
-		return nextBatchAt + g.pacer.GetInterval()
+		return g.GetNextBatchTime() + g.getBatchInterval()
 	default:
-		return nextBatchAt
+		return g.GetNextBatchTime()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/pacing"
 )
 
 func (f *fixture) submitPuts(count, valueBytes int) (calls []*Call) {
@@ -19,7 +20,7 @@ func (f *fixture) submitPuts(count, valueBytes int) (calls []*Call) {
 
 func TestBatchesAreImmediateWhenIdleAndPacedUnderLoad(t *testing.T) {
 	f := newFixture(t, Config{})
-	for range pacingCallCount {
+	for range pacing.MinRequestCount {
 		f.submitPuts(1, 1)
 		require.Len(t, f.receiveRequests(), 1)
 	}
@@ -28,18 +29,18 @@ func TestBatchesAreImmediateWhenIdleAndPacedUnderLoad(t *testing.T) {
 		require.Empty(t, f.receiveRequests())
 	}
 	deadline := f.gateway.Advance()
-	require.Equal(t, f.gateway.options.BatchInterval, deadline-f.host.Time)
+	require.Equal(t, pacing.MaxInterval, deadline-f.host.Time, "every batch is still in flight")
 	f.host.Time = deadline
 	require.Len(t, f.receiveRequests(), 3)
-	require.Len(t, f.batchSizes, pacingCallCount+1)
+	require.Len(t, f.batchSizes, pacing.MinRequestCount+1)
 }
 
 func TestPacedCallsLeaveAtOnceAndTakeTheQueuedOnes(t *testing.T) {
 	f := newFixture(t, Config{})
 	interval := f.gateway.options.BatchInterval
 	submitPaced := func() { f.gateway.Submit(&Call{Request: newPut("k", 1), IsPaced: true, Done: func(*Call) {}}) }
-	f.submitPuts(pacingCallCount, 1)
-	require.Len(t, f.receiveRequests(), pacingCallCount)
+	f.submitPuts(pacing.MinRequestCount, 1)
+	require.Len(t, f.receiveRequests(), pacing.MinRequestCount)
 	f.host.Time += interval / 4
 	submitPaced()
 	require.Len(t, f.receiveRequests(), 1)

@@ -8,10 +8,29 @@ const (
 	MinRequestCount = 8
 	// batchesPerRoundTrip makes a request wait an eighth of a round trip for its batch, on average.
 	batchesPerRoundTrip = 4
-	// MaxInterval bounds the part of an interval that follows from a measurement.
+	// MaxBatchCount is the number of batches in flight from which the next one waits for MaxInterval.
+	MaxBatchCount = 4
+	// MaxInterval bounds that wait, because the batches in flight may be crossing a long link, or wait for their scope.
 	MaxInterval      = 2 * time.Millisecond
 	smoothingSamples = 16
 )
+
+// GetInterval returns the minimum time between the last batch and the next. It is the one rule for a gateway's batches and
+// the leader's frames, and that of group commit: a batch grows while the earlier ones are in flight, so a path that is short
+// of CPU or disk time gets fewer, larger batches. A lower MaxBatchCount would make each stage wait for the next to finish
+// its large batch. See journal/batching-rule.md.
+//
+// requestCount counts the unanswered requests, and batchCount the batches in flight.
+func GetInterval(minInterval time.Duration, requestCount, batchCount int) time.Duration {
+	switch {
+	case requestCount < MinRequestCount:
+		return 0
+	case batchCount < MaxBatchCount:
+		return minInterval
+	default:
+		return max(minInterval, MaxInterval)
+	}
+}
 
 // Pacer sends fewer, larger batches as the round trip grows. A round trip grows when the path is short of
 // CPU for packets, so a fixed packet rate would keep it overloaded.
