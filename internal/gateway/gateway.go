@@ -184,7 +184,6 @@ type Gateway struct {
 	// lastStreamNumber and lastTag only grow, so no reply can match a later stream or attempt.
 	lastStreamNumber uint64
 	lastTag          uint64
-	pacer            pacing.Pacer
 	// hasPacedCall says that a call with IsPaced has been submitted since the last Advance, and pacedAt is the last
 	// Advance that had one.
 	hasPacedCall bool
@@ -242,7 +241,6 @@ func New(config Config) *Gateway {
 	if config.Store != nil {
 		g.contact = config.Store.GetApplied()
 	}
-	g.pacer.MinInterval = options.BatchInterval
 	// The queue empties with every batch; a base capacity stops it from shrinking and growing each time.
 	g.queues.small.SetBaseCap(1024)
 	return g

@@ -232,7 +232,6 @@ func (g *Gateway) releaseSequenced(batch *forward.ReplyBatch, now host.Time) {
 	}
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
 		sequenced := s.unsequenced.PopFront()
-		g.pacer.ObserveRoundTrip(now - sequenced.sentAt)
 		s.unsequencedBytes -= sequenced.size
 		s.windowBytes = min(s.windowBytes+slowStartGain*sequenced.size, g.options.WindowBytes)
 		s.pipeline.releaseBatch(&sequenced, now)

@@ -6,13 +6,10 @@ import "time"
 const (
 	// MinRequestCount is the number of unanswered requests below which batches are not paced.
 	MinRequestCount = 8
-	// batchesPerRoundTrip makes a request wait an eighth of a round trip for its batch, on average.
-	batchesPerRoundTrip = 4
 	// MaxBatchCount is the number of batches in flight from which the next one waits for MaxInterval.
 	MaxBatchCount = 4
 	// MaxInterval bounds that wait, because the batches in flight may be crossing a long link, or wait for their scope.
-	MaxInterval      = 2 * time.Millisecond
-	smoothingSamples = 16
+	MaxInterval = 2 * time.Millisecond
 )
 
 // GetInterval returns the minimum time between the last batch and the next. It is the one rule for a gateway's batches and
@@ -31,19 +28,3 @@ func GetInterval(minInterval time.Duration, requestCount, batchCount int) time.D
 		return max(minInterval, MaxInterval)
 	}
 }
-
-// Pacer sends fewer, larger batches as the round trip grows. A round trip grows when the path is short of
-// CPU for packets, so a fixed packet rate would keep it overloaded.
-type Pacer struct {
-	// MinInterval applies while the round trip is short.
-	MinInterval time.Duration
-	interval    time.Duration
-}
-
-// ObserveRoundTrip records how long one batch took to be answered.
-func (p *Pacer) ObserveRoundTrip(roundTrip time.Duration) {
-	p.interval += (min(roundTrip/batchesPerRoundTrip, MaxInterval) - p.interval) / smoothingSamples
-}
-
-// GetInterval returns the minimum time between two batches.
-func (p *Pacer) GetInterval() time.Duration { return max(p.interval, p.MinInterval) }
