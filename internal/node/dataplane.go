@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -133,8 +134,9 @@ func (d *dataPlane) newFrontend() *frontend.Node {
 			Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval, MaxBytes: budget.ScaleQueue(gateway.DefaultMaxBytes)},
 		},
 		Links: linkserver.Config{
-			BudgetBytes:  budget.ScaleQueue(linkserver.DefaultBudgetBytes),
-			SendRequests: d.sendRequests, MaxUnstampedWait: n.getMaxUnstampedWait(),
+			BudgetBytes:    budget.ScaleQueue(linkserver.DefaultBudgetBytes),
+			GetAuthorities: func() *x509.CertPool { return n.options.TLS.GetCredentials().Config.RootCAs },
+			SendRequests:   d.sendRequests, MaxUnstampedWait: n.getMaxUnstampedWait(),
 		},
 		RESP: respserver.Config{Version: n.options.Version, IsRestart: d.engine.GetExtent().Last.Index > 0},
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/base/descriptors"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/linkserver"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/transport"
 )
@@ -58,7 +59,7 @@ func (n *node) startServers(ctx context.Context) (stop func(), err error) {
 	})
 	var servers sync.WaitGroup
 	limits := clientlistener.NewLimits(descriptors.Divide(descriptors.GetLimit()).Clients)
-	n.clientTLS = fairshare.LimitHandshakes(n.options.TLS.NewConfig())
+	n.clientTLS = linkserver.RequestRouterCertificate(fairshare.LimitHandshakes(n.options.TLS.NewConfig()))
 	if clientListener != nil {
 		clientListener = n.wrapClientListener(clientListener, limits)
 		servers.Go(func() { n.acceptClients(clientListener) })

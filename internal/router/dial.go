@@ -18,6 +18,7 @@ import (
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
@@ -115,6 +116,10 @@ func (d *dialer) openSocket(
 		connection.spool = nonblocking.NewSpool(tcp)
 		return connection.spool
 	}}
+	if options.TLS != nil {
+		options.TLS = options.TLS.Clone()
+		options.TLS.NextProtos = []string{routerlink.ProtocolName}
+	}
 	var err error
 	connection.Conn, err = dial.Open(ctx, address, options, func(stream net.Conn) error {
 		if err := runHandshake(ctx, stream); err != nil {

@@ -24,6 +24,10 @@ import (
 // CommandName starts a link, whose messages have the formats of the cluster's version.
 const CommandName = "ROUTER"
 
+// A router offers ProtocolName in its TLS handshake, and the node then asks for its certificate. That of
+// `quorate certs --router` has the common name CertificateName.
+const ProtocolName, CertificateName = "quorate-router", "router"
+
 // SharedArgument is the last argument of CommandName.
 const SharedArgument = "SHARED"
 

@@ -9,8 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-// A router's stored forms are client input. Their headers bound what a reader holds and decodes, and only a frame that
-// decodes may enter the log; see journal/bugs/f46-undecodable-value.md.
+// A router's stored forms are client input. Their headers bound what a reader holds and decodes, and an untrusted link's
+// frame may enter the log only if it decodes; see journal/bugs/f46-undecodable-value.md.
 
 // refusedForm is the header of an empty frame whose dictionary has ID math.MaxUint32, which belongs to no table.
 var refusedForm = slices.Concat(framePrefix, []byte{0x23, 0xff, 0xff, 0xff, 0xff, 0})

@@ -38,6 +38,8 @@ type link struct {
 	// identity is the connection's login. isShared says that the link has sessions instead.
 	identity auth.Identity
 	isShared bool
+	// isCertified says that the router has shown the cluster's router certificate.
+	isCertified bool
 	// owner is charged for the link's messages, and belongs to its goroutine.
 	owner   fairshare.Owner
 	release api.Release

@@ -210,7 +210,9 @@ func TestLeaderGetsNoUndecodableValueThatItWouldAccept(t *testing.T) {
 		compressed[:len(compressed)-1], []byte("\xff\x28\xb5\x2f\xfd\x20\x05"),
 		[]byte("\xff\x28\xb5\x2f\xfd\x21\x01\x05a dictionary that only the leader knows"))
 	batch := forward.RequestBatch{Sequence: 1, Requests: []api.Request{write}}
-	f.openLink("r").SendText(string(routerlink.AppendMessage(nil, routerlink.KindBatch, 0, forward.EncodeRequests(&batch))))
+	f.SetState(newStateWithUser(t))
+	message := routerlink.AppendMessage(nil, routerlink.KindBatch, 0, forward.EncodeRequests(&batch))
+	f.openLink("r", "AUTH app secret").SendText(string(message))
 	received, err := forward.DecodeRequests(<-f.sent)
 	require.NoError(t, err)
 	operations := received.Requests[0].Operations

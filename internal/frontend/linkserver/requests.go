@@ -93,13 +93,15 @@ func (l *link) checkRequest(request *api.Request) error {
 		return errors.New("a write has no fingerprint")
 	}
 	err := cmp.Or(service.CheckOperations(request.Operations, true), storedvalue.CheckSizes(request.Operations))
-	if err == nil {
-		err = l.paceDecoding(request.User, request.Operations)
-	}
 	if err != nil {
 		return err
 	}
-	l.server.service.GetCodec().ReplaceUndecodable(request.Operations)
+	if l.mustDecode(request) {
+		if err := l.paceDecoding(request.User, request.Operations); err != nil {
+			return err
+		}
+		l.server.service.GetCodec().ReplaceUndecodable(request.Operations)
+	}
 	if auth.CheckRequest(l.server.service.GetState(), request) == nil {
 		l.server.service.GetCodec().SampleStored(request.Operations)
 	}

@@ -11,6 +11,7 @@ package linkserver
 import (
 	"cmp"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -38,6 +39,8 @@ type Config struct {
 	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
 	// Propose commits the key of the login tokens, and may block. If it is nil, the cluster gets none from this node.
 	Propose func(metadata.Command) error
+	// GetAuthorities returns the cluster's certificate authorities. It is called only for a connection with TLS.
+	GetAuthorities func() *x509.CertPool
 	// MaxUnstampedWait is for routerlink.Status.
 	MaxUnstampedWait time.Duration
 	// BudgetBytes replaces DefaultBudgetBytes, unless it is 0.
@@ -55,6 +58,8 @@ type Conn interface {
 	WaitForOutput()
 	// PaceInput charges byteCount to user's pace for large input, and may block.
 	PaceInput(user string, byteCount int) error
+	// GetPeerCertificates returns the unverified chain that the client has presented, if any.
+	GetPeerCertificates() []*x509.Certificate
 	// Abort makes all reads and writes fail.
 	Abort()
 }
@@ -129,6 +134,7 @@ func (s *Server) ServeLink(
 		router: max(binary.LittleEndian.Uint64(digest[:]), 1), connection: upgrade(),
 		isShared: isShared, sessions: newSessionTable(identity), subscription: newSubscription(identity),
 	}
+	l.isCertified = s.isRouterCertificate(l.connection.GetPeerCertificates())
 	l.output.wakeup = make(chan struct{}, 1)
 	var writer sync.WaitGroup
 	writer.Go(l.writeOutput)

@@ -1,6 +1,8 @@
 package respserver
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"time"
 
@@ -34,6 +36,13 @@ type linkConn struct {
 
 func (l *linkConn) SetReadDeadline(deadline time.Time) error {
 	return l.connection.socket.SetReadDeadline(deadline)
+}
+
+func (l *linkConn) GetPeerCertificates() []*x509.Certificate {
+	if secure, isTLS := l.connection.stream.(*tls.Conn); isTLS {
+		return secure.ConnectionState().PeerCertificates
+	}
+	return nil
 }
 
 func (l *linkConn) Send(data []byte) {

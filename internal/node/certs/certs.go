@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/base/textfile"
+	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -105,7 +106,7 @@ func newNodeTemplate(member *metadata.Member, validity time.Duration) *x509.Cert
 
 // newRouterTemplate is not valid for a client, so a router's key cannot open a connection to a peer address.
 func newRouterTemplate(hosts []string, validity time.Duration) *x509.Certificate {
-	template := newTemplate(RouterName, validity)
+	template := newTemplate(routerlink.CertificateName, validity)
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 	for _, host := range hosts {
 		addHost(template, host)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"log/slog"
 	"net"
@@ -80,8 +81,11 @@ func Start(t testing.TB, config Config) *Node {
 			Propose: config.Propose, InputBudgetBytes: config.InputBudgetBytes,
 		},
 		Backend: nodebackend.Config{MaxInputAge: config.MaxInputAge, Store: config.Store},
-		Links:   linkserver.Config{SendRequests: config.SendRequests},
-		RESP:    respserver.Config{IsRestart: config.IsRestart},
+		Links: linkserver.Config{
+			GetAuthorities: func() *x509.CertPool { return config.TLS.RootCAs },
+			SendRequests:   config.SendRequests,
+		},
+		RESP: respserver.Config{IsRestart: config.IsRestart},
 	})
 	node.Backend.SetHooks(mockHooks{}, mockHooks{})
 	node.Loop.Start(node)
