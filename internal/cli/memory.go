@@ -32,7 +32,7 @@ type collector struct {
 
 // newNodeCollector keeps Go's soft memory limit at heapBytes, but well above the live heap. Under a fixed limit, a
 // node whose queues are full would collect continuously, just when it is short of CPU. The distance does not grow with the
-// live heap, most of which is then the value log's block indexes, which cost a collection nothing.
+// live heap, which includes the value log's block indexes and, without cgo, the block cache. Those have their own shares.
 func newNodeCollector(heapBytes, headroomBytes int64) collector {
 	return collector{
 		min(headroomBytes, heapBytes/2), func(liveBytes int64) int64 { return max(heapBytes, liveBytes+heapBytes/2) },

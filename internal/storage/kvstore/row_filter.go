@@ -165,18 +165,21 @@ func (f *rowFilter) scanPage(target *keyFilter, table *recordTable, keys span) (
 		defer f.commitMutex.RUnlock()
 	}
 	var hashes, separatedHashes, recordIDs []uint64
+	addKeys := func() {
+		if target.addKeys(hashes); len(recordIDs) > 0 {
+			table.setRecords(separatedHashes, recordIDs)
+		}
+		hashes, separatedHashes, recordIDs = hashes[:0], separatedHashes[:0], recordIDs[:0]
+	}
 	next, err = f.base.scanRowPage(keys, func(key []byte, pointer rowPointer) {
 		hash := hashKey(key)
 		if hashes = append(hashes, hash); table != nil && pointer.id != 0 {
 			separatedHashes, recordIDs = append(separatedHashes, hash), append(recordIDs, pointer.id)
 		}
+		if len(hashes) == prefetchCount {
+			addKeys()
+		}
 	})
-	for part := range slices.Chunk(hashes, prefetchCount) {
-		target.addKeys(part)
-	}
-	for start := 0; start < len(recordIDs); start += prefetchCount {
-		end := min(start+prefetchCount, len(recordIDs))
-		table.setRecords(separatedHashes[start:end], recordIDs[start:end])
-	}
+	addKeys()
 	return next, err
 }

@@ -45,3 +45,17 @@ func TestDamageToAGroupAfterItsLoadIsDetected(t *testing.T) {
 	f.writeFile(name, data)
 	require.ErrorIs(t, f.readAll(true), storage.ErrCorrupt)
 }
+
+func TestScanOfAFileAllocatesNothingForEachRecord(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendRecords(5000, 600)
+	source, recordCount := (*f.files.Load())[0], 0
+	allocationCount := testing.AllocsPerRun(1, func() {
+		require.NoError(t, scanFile(f.fs, f.getPath(source.formatName()), &source.fileInfo, func(*record) error {
+			recordCount++
+			return nil
+		}))
+	})
+	require.Equal(t, 2*5000, recordCount, "AllocsPerRun has one more run")
+	require.Less(t, allocationCount, 100.0)
+}

@@ -243,7 +243,7 @@ func (b *readBatch) visitRecords(lookups []Lookup, visit func(offset int, value 
 	return nil
 }
 
-// scanFile verifies every byte of a file, and visits its records until visit returns an error.
+// scanFile verifies every byte of a file, and visits its records until visit returns an error. visit may be nil.
 func scanFile(fs vfs.FS, path string, info *fileInfo, visit func(*record) error) (err error) {
 	source, err := fs.Open(path, vfs.SequentialReadsOption)
 	if err != nil {
@@ -255,6 +255,7 @@ func scanFile(fs vfs.FS, path string, info *fileInfo, visit func(*record) error)
 	// window holds the bytes of the file from windowStart on.
 	var window []byte
 	var windowStart int64
+	var reader blockReader // It escapes, so as a loop variable it would be allocated for each record.
 	for i := 0; i < len(index) && err == nil; i++ {
 		location := info.locateBlock(index, i)
 		if location.end > windowStart+int64(len(window)) {
@@ -267,7 +268,7 @@ func scanFile(fs vfs.FS, path string, info *fileInfo, visit func(*record) error)
 		}
 		var data []byte
 		data, err = info.verifyBlock(location, window[location.start-windowStart:location.end-windowStart])
-		for reader := newBlockReader(location, data); err == nil && reader.readNext(); {
+		for reader = newBlockReader(location, data); err == nil && visit != nil && reader.readNext(); {
 			err = visit(&reader.record)
 		}
 	}
@@ -280,5 +281,5 @@ func VerifyFile(fs vfs.FS, path string) error {
 	if !isValid {
 		return nil
 	}
-	return scanFile(fs, path, &info, func(*record) error { return nil })
+	return scanFile(fs, path, &info, nil)
 }
