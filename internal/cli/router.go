@@ -30,7 +30,7 @@ type RouterCommand struct {
 	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Address for clients."`
 	Addr        []string   `required:"" env:"QUORATE_ADDR" placeholder:"HOST:PORT" help:"Client addresses of data nodes. The router learns the others."`
 	ClusterID   string     `name:"cluster-id" env:"QUORATE_CLUSTER_ID" placeholder:"ID" help:"Use only this cluster (default: the one on which the addresses agree at the start)."`
-	HTTP        string     `name:"http" placeholder:"HOST:PORT" help:"Address for /readyz, /healthz and /metrics."`
+	HTTP        string     `name:"http" placeholder:"HOST:PORT" help:"Address for the HTTP API, /readyz, /healthz and /metrics."`
 	TLS         bool       `name:"tls" env:"QUORATE_TLS" help:"Use TLS to the nodes, with the system's certificate authorities."`
 	CA          string     `name:"ca" env:"QUORATE_CA" placeholder:"FILE" help:"Use TLS to the nodes, with this certificate authority."`
 	Certificate string     `and:"pair" placeholder:"FILE" help:"Serve TLS with this certificate."`
@@ -85,6 +85,8 @@ func (c *RouterCommand) buildOptions() (options router.Options, err error) {
 			return options, fmt.Errorf("invalid address %.80q: expected HOST:PORT", address)
 		}
 	}
+	// An address that is open only for monitoring must not give anonymous access, even with --insecure.
+	options.RequireHTTPAuth = loopback.FindExposed(c.HTTP) != "" && loopback.FindExposed(c.Listen) == ""
 	exposed := loopback.FindExposed(c.Listen, c.HTTP)
 	if exposed == "" || c.Insecure {
 		return options, nil

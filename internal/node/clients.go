@@ -2,9 +2,7 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -42,50 +40,3 @@ const maxHTTPBusyDuration = 15 * time.Second
 func (n *node) getMaxUnstampedWait() time.Duration {
 	return min(cmp.Or(n.options.Store.RequestIDRetention, api.RequestIDRetention)/4, maxHTTPBusyDuration)
 }
-
-type connectionAgeKey struct{}
-
-// connectionAge bounds how long an HTTP request has waited behind those that its client pipelined before it. It belongs
-// to the connection's goroutine.
-type connectionAge struct {
-	acceptedAt time.Time
-	// busyDuration is the time that the connection's requests have taken.
-	busyDuration time.Duration
-}
-
-// newHTTPConnectionContext implements http.Server.ConnContext. Each request's context ends at discardClients.
-func newHTTPConnectionContext(_ context.Context, connection net.Conn) context.Context {
-	accepted := clientlistener.AdoptHTTPConnection(connection)
-	return context.WithValue(accepted.GetRequestContext(), connectionAgeKey{}, &connectionAge{acceptedAt: time.Now()})
-}
-
-// agingWriter ends its connection with the first reply after closeAt.
-type agingWriter struct {
-	http.ResponseWriter
-	closeAt time.Time
-}
-
-// limitConnectionAge closes a connection before a pipelined request can have waited on it for longer than its ID lasts.
-func (n *node) limitConnectionAge(next http.HandlerFunc) http.HandlerFunc {
-	maxBusy := n.getMaxUnstampedWait()
-	return func(writer http.ResponseWriter, request *http.Request) {
-		age, startTime := request.Context().Value(connectionAgeKey{}).(*connectionAge), time.Now()
-		if age.busyDuration > 2*maxBusy {
-			panic(http.ErrAbortHandler) // The last reply took that long after its header.
-		}
-		remaining := min(maxBusy-age.busyDuration, n.getMaxClientDelay()-startTime.Sub(age.acceptedAt))
-		next(agingWriter{writer, startTime.Add(remaining)}, request)
-		age.busyDuration += time.Since(startTime)
-	}
-}
-
-// WriteHeader implements http.ResponseWriter.
-func (w agingWriter) WriteHeader(status int) {
-	if time.Now().After(w.closeAt) {
-		w.Header().Set("Connection", "close")
-	}
-	w.ResponseWriter.WriteHeader(status)
-}
-
-// Unwrap serves http.ResponseController.
-func (w agingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

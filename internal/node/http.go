@@ -2,11 +2,14 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
+	"time"
 
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/httpapi"
 	"github.com/tervola/quorate/internal/node/dashboard"
 )
@@ -18,14 +21,17 @@ var (
 
 func (n *node) newHTTPServer() *http.Server {
 	idleHandler := n.newHandler(nil)
-	server := httpapi.NewServer(n.limitConnectionAge(func(writer http.ResponseWriter, request *http.Request) {
+	getLimits := func() (maxBusy, maxAge time.Duration) { return n.getMaxUnstampedWait(), n.getMaxClientDelay() }
+	server := httpapi.NewServer(httpapi.LimitConnectionAge(getLimits, func(writer http.ResponseWriter, request *http.Request) {
 		if current := n.instance.Load(); current != nil {
 			current.handler.ServeHTTP(writer, request)
 		} else {
 			idleHandler.ServeHTTP(writer, request)
 		}
 	}), n.logger)
-	server.ConnContext = newHTTPConnectionContext
+	server.ConnContext = func(_ context.Context, connection net.Conn) context.Context {
+		return httpapi.NewConnectionContext(clientlistener.AdoptHTTPConnection(connection))
+	}
 	return server
 }
 

@@ -42,12 +42,18 @@ func (r *Router) authenticate(ctx context.Context, name, password string) (auth.
 	if name == "" || max(len(name), len(password)) > routerlink.MaxLoginBytes {
 		return auth.Identity{}, errInvalidLogin
 	}
-	if l := r.findLogin(given); l != nil && l.confirmPassword(ctx) {
-		return l.getIdentity(), nil
+	// An HTTP request has a password each time, and the nodes check its login anyway.
+	isRequest := ctx.Value(httpConnectionKey{}) != nil
+	l := r.findLogin(given)
+	if l == nil || (!isRequest && !l.confirmPassword(ctx)) {
+		var err error
+		if l, err = r.sharedLogins.awaitAttempt(ctx, given, r.openLoginInTurn); err != nil {
+			return auth.Identity{}, err
+		}
 	}
-	l, err := r.sharedLogins.awaitAttempt(ctx, given, r.openLoginInTurn)
-	if err != nil {
-		return auth.Identity{}, err
+	if isRequest {
+		l.useCount.Add(1)
+		context.AfterFunc(ctx, l.endUse)
 	}
 	return l.getIdentity(), nil
 }
@@ -134,9 +140,8 @@ func (c credentials) describeLogin() routerlink.Login {
 
 // confirmPassword returns false if the leader says that the login has ended, and has then revoked it.
 func (l *login) confirmPassword(ctx context.Context) bool {
-	l.verificationCount.Add(1)
-	defer l.verificationCount.Add(-1)
-	defer l.recordUse()
+	l.useCount.Add(1)
+	defer l.endUse()
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	_ = l.verifications.AwaitCall(ctx, l.probeLeader)

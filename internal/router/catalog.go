@@ -180,14 +180,16 @@ func (c *catalog) isOnAnyLink(id api.TableID) bool {
 // revokeReads ends the waiting reads that the rights of logins deny. New requests are left to the nodes, because those
 // rights may lack one that has just been granted.
 func (r *Router) revokeReads(logins map[uint64]*login) {
-	r.service.RevokeReads(func(request *api.Request) *api.Error {
+	check := func(request *api.Request) *api.Error {
 		l := logins[request.Credential]
 		if l == nil {
 			return nil
 		}
 		denial, _ := errors.AsType[*api.Error](auth.AuthorizeRequest(l.rights, request.User, request))
 		return denial
-	}, func(ctx context.Context) error {
+	}
+	r.service.RefuseWaitingReads(check)
+	r.service.RevokeReads(check, func(ctx context.Context) error {
 		for _, l := range logins {
 			if l.ctx.Err() == nil {
 				return r.confirmState(ctx, l)

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/httpapi"
@@ -16,12 +18,23 @@ import (
 
 // Anyone can open as many HTTP connections as the router has descriptors. Were each to wait in the http.Server, or to
 // send maxRequestBytes, they would exceed its memory. So they wait in a clientlistener.RequestGate, and only
-// largeRequestSlotCount requests at once are read beyond smallRequestBytes.
+// largeRequestSlotCount requests at once are read beyond smallRequestBytes. A connection that has logged in to the API is
+// exempt from both, because the service then bounds it as a node does.
 const (
 	smallRequestBytes, maxRequestBytes = clientlistener.SmallRequestBytes, 16 << 10
 	largeRequestSlotCount              = 256
 	httpRequestTimeout                 = 10 * time.Second
+	// deniedRequestTimeout is how long a request without a valid login may go on sending its body.
+	deniedRequestTimeout = time.Second
 )
+
+var (
+	errNotServing    = api.Errorf(api.CodeRefused, "this router is starting").WithReason(api.ErrorClosing)
+	errAnonymousHTTP = api.Errorf(api.CodeNoAuth, "authentication is required on this address, but the cluster has no users")
+)
+
+// httpConnectionKey selects the *httpConnection of a request's context.
+type httpConnectionKey struct{}
 
 // httpListener accepts *httpConnection values.
 type httpListener struct {
@@ -46,9 +59,13 @@ type httpConnection struct {
 	turn *fairshare.Turn
 	// requestBytes have been read since the last write.
 	requestBytes atomic.Int64
+	hasLoggedIn  atomic.Bool
 }
 
 func (c *httpConnection) Read(buffer []byte) (int, error) {
+	if c.hasLoggedIn.Load() {
+		return c.Conn.Read(buffer)
+	}
 	if freeBytes := smallRequestBytes - int(c.requestBytes.Load()); freeBytes > 0 {
 		buffer = buffer[:min(len(buffer), freeBytes)]
 	} else if err := c.takeTurn(); err != nil {
@@ -79,25 +96,134 @@ func (c *httpConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// startHTTP serves the health checks and the metrics, unless socket is nil.
-func (r *Router) startHTTP(socket *net.TCPListener, limits *clientlistener.Limits, config *tls.Config) (stop func()) {
-	if socket == nil {
-		return func() {}
+func newHTTPConnectionContext(_ context.Context, connection net.Conn) context.Context {
+	for {
+		if c, isBottom := connection.(*httpConnection); isBottom {
+			return context.WithValue(httpapi.NewConnectionContext(c.Conn), httpConnectionKey{}, c)
+		}
+		connection = connection.(interface{ NetConn() net.Conn }).NetConn() // The gate's, and then that of TLS.
 	}
-	accepting := clientlistener.New(socket, r.getMaxInputAge(), limits)
+}
+
+// httpServer serves the health checks, the metrics and the API. A nil one serves nothing.
+type httpServer struct {
+	router   *Router
+	server   *http.Server
+	listener *clientlistener.Listener
+	// servesAPI is set once a contact gap discards the listener's connections.
+	servesAPI atomic.Bool
+}
+
+// newHTTPServer returns nil if socket is.
+func (r *Router) newHTTPServer(socket *net.TCPListener, limits *clientlistener.Limits) *httpServer {
+	if socket == nil {
+		return nil
+	}
+	s := &httpServer{router: r, listener: clientlistener.New(socket, r.getMaxInputAge(), limits)}
+	monitoring := httpapi.NewMonitoringMux(r.metrics.registry, r.checkReadiness, r.options.Pprof)
+	apiHandler := httpapi.New(httpapi.Config{Service: r.service, AllowedHosts: r.listHostNames(), ReviewLogin: s.reviewLogin})
+	getLimits := func() (maxBusy, maxAge time.Duration) { return r.getMaxUnstampedWait(), r.getMaxInputAge() }
+	s.server = httpapi.NewServer(httpapi.LimitConnectionAge(getLimits, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Connection", "close") // Only reviewLogin keeps it open.
+		if clientlistener.IsAPIRequest(request) {
+			defer s.closeUnlessLoggedIn(request)
+			apiHandler.ServeHTTP(writer, request)
+		} else {
+			monitoring.ServeHTTP(writer, request)
+		}
+	}), r.logger)
+	s.server.ConnContext = newHTTPConnectionContext
+	return s
+}
+
+// listHostNames returns the names in the router's addresses and certificate.
+func (r *Router) listHostNames() (names []string) {
+	for _, address := range []string{r.options.ListenAddress, r.options.HTTPAddress} {
+		if name, _, err := net.SplitHostPort(address); err == nil {
+			names = append(names, name)
+		}
+	}
+	if r.options.ServerTLS != nil {
+		names = append(names, r.options.TLSSource.GetCredentials().Config.Certificates[0].Leaf.DNSNames...)
+	}
+	return names
+}
+
+// reviewLogin implements httpapi.Config.ReviewLogin.
+func (s *httpServer) reviewLogin(writer http.ResponseWriter, request *http.Request, user string, err error) error {
+	switch {
+	case err != nil:
+	case !s.servesAPI.Load():
+		err = errNotServing
+	case user == "" && s.router.options.RequireHTTPAuth:
+		err = errAnonymousHTTP
+	}
+	c := request.Context().Value(httpConnectionKey{}).(*httpConnection)
+	if c.hasLoggedIn.Store(err == nil); err != nil {
+		s.closeUnlessLoggedIn(request)
+		return err
+	}
+	c.turn.Release()
+	writer.Header().Del("Connection")
+	return nil
+}
+
+// closeUnlessLoggedIn bounds the time for which the handler or the server reads a body in order to refuse it.
+func (*httpServer) closeUnlessLoggedIn(request *http.Request) {
+	if c := request.Context().Value(httpConnectionKey{}).(*httpConnection); !c.hasLoggedIn.Load() {
+		time.AfterFunc(deniedRequestTimeout, c.Abort)
+	}
+}
+
+func (s *httpServer) start(config *tls.Config) {
+	if s == nil {
+		return
+	}
 	largeRequests := fairshare.NewUserQueue(largeRequestSlotCount, largeRequestSlotCount)
-	var listener net.Listener = httpListener{accepting, largeRequests}
+	var listener net.Listener = httpListener{s.listener, largeRequests}
 	if config != nil {
 		listener = tls.NewListener(listener, config)
 	}
-	mux := httpapi.NewMonitoringMux(r.metrics.registry, r.checkReadiness, r.options.Pprof)
-	server := httpapi.NewServer(mux, r.logger)
-	server.SetKeepAlivesEnabled(false)
 	go func() {
-		err := server.Serve(clientlistener.NewRequestGate(listener, maxRequestBytes, httpRequestTimeout))
+		err := s.server.Serve(clientlistener.NewRequestGate(listener, maxRequestBytes, httpRequestTimeout))
 		if !errors.Is(err, http.ErrServerClosed) {
-			r.logger.Error("the HTTP server has stopped", "error", err)
+			s.router.logger.Error("the HTTP server has stopped", "error", err)
 		}
 	}()
-	return func() { _ = server.Close() }
+}
+
+// enableAPI does for HTTP what listenForClients does. The socket has been open before the router had a contact, so its
+// connections so far are discarded, unless they follow the predecessor's.
+func (s *httpServer) enableAPI(previous *predecessor) {
+	if s == nil || s.servesAPI.Load() {
+		return
+	}
+	s.router.runOnLoop(func() {
+		s.router.discardClients = append(s.router.discardClients, s.listener.Discard)
+		if previous == nil || previous.inputContext.Err() != nil {
+			s.listener.Discard()
+		}
+		s.servesAPI.Store(true)
+	})
+}
+
+// stopAccepting closes the idle connections, and each other one after its reply. The result waits for the last, for at
+// most drainTimeout after the call.
+func (s *httpServer) stopAccepting() (wait func()) {
+	if s == nil {
+		return func() {}
+	}
+	var shutdown sync.WaitGroup
+	shutdown.Go(func() {
+		ctx, cancel := context.WithTimeout(s.router.ctx, drainTimeout)
+		defer cancel()
+		_ = s.server.Shutdown(ctx) // close ends the rest.
+	})
+	return shutdown.Wait
+}
+
+func (s *httpServer) close() {
+	if s != nil {
+		_ = s.server.Close()
+	}
 }

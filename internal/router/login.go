@@ -47,10 +47,10 @@ type login struct {
 	cancel context.CancelFunc
 	// lastUsedAt is the last AUTH, or sight of a connection, in Unix nanoseconds.
 	lastUsedAt atomic.Int64
-	// verificationCount counts the clients that wait for the leader's confirmation, and verifications shares one among
-	// them: after a stall, thousands log in at once.
-	verificationCount atomic.Int32
-	verifications     sharedcall.Group
+	// useCount counts the HTTP requests, and the clients that wait for the leader's confirmation. verifications shares one
+	// among those: after a stall, thousands log in at once.
+	useCount      atomic.Int32
+	verifications sharedcall.Group
 
 	// rights is the user's, as of the state of rightsVersion, or nil. Both belong to the loop.
 	rights        *metadata.State
@@ -77,6 +77,11 @@ func (r *Router) newLogin(given credentials) *login {
 func (l *login) getIdentity() auth.Identity { return auth.NewIdentity(&l.user) }
 
 func (l *login) recordUse() { l.lastUsedAt.Store(time.Now().UnixNano()) }
+
+func (l *login) endUse() {
+	l.recordUse()
+	l.useCount.Add(-1)
+}
 
 // loginSet holds each user's logins, of which there is one for each password, the older first. It always has the
 // anonymous one. It is immutable.
@@ -220,5 +225,5 @@ func (l *login) mayBeIdle() bool {
 		timeout = rotatedLoginIdleTimeout
 	}
 	isExpired := time.Since(time.Unix(0, l.lastUsedAt.Load())) > timeout
-	return isExpired && l.credentials.user != "" && l.verificationCount.Load() == 0
+	return isExpired && l.credentials.user != "" && l.useCount.Load() == 0
 }

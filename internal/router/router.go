@@ -9,6 +9,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -44,7 +45,7 @@ var errNotConnected = errors.New("no node has answered yet")
 
 // Options configures Run.
 type Options struct {
-	// ListenAddress serves RESP. HTTPAddress, unless empty, serves /readyz, /healthz and /metrics.
+	// ListenAddress serves RESP. HTTPAddress, unless empty, serves /v1/, /readyz, /healthz and /metrics.
 	ListenAddress, HTTPAddress string
 	// NodeAddresses holds client addresses of data nodes, from which the router learns the others.
 	NodeAddresses []string
@@ -54,8 +55,9 @@ type Options struct {
 	ServerTLS, NodeTLS *tls.Config
 	// TLSSource, which may be nil, is reported in the metrics.
 	TLSSource *tlsreload.Source
-	// RequireAuth rejects anonymous clients even while the cluster has no users.
-	RequireAuth bool
+	// RequireAuth rejects anonymous clients even while the cluster has no users. RequireHTTPAuth does so on
+	// HTTPAddress alone.
+	RequireAuth, RequireHTTPAuth bool
 	// TakesOver replaces the router that serves ListenAddress, if there is one, and keeps its connections open.
 	TakesOver bool
 	// OnTakeover, if set, gets the ID of the process that is replacing this one.
@@ -187,6 +189,11 @@ func newUnreachableError(cause error) *api.Error {
 // getMaxInputAge returns how long a write may wait unread.
 func (r *Router) getMaxInputAge() time.Duration {
 	return max(time.Duration(r.maxClientDelay.Load()), minClientDelay)
+}
+
+// getMaxUnstampedWait returns how long input may wait where it gets no contact.
+func (r *Router) getMaxUnstampedWait() time.Duration {
+	return cmp.Or(time.Duration(r.maxUnstampedWait.Load()), minClientDelay)
 }
 
 // describeProcess returns the section of INFO that names the active node.

@@ -75,15 +75,18 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 			return err
 		}
 	}
+	web := r.newHTTPServer(sockets.http, limits)
+	defer web.close()
 	if previous != nil {
 		if err := r.prepareTakeover(ctx, previous, limits); err != nil {
 			return previous.explainFailure(err)
 		}
+		web.enableAPI(previous)
 		r.isServing.Store(true) // No health check may fail in between.
 	}
-	stopHTTP := r.startHTTP(sockets.http, limits, serverTLS)
-	defer stopHTTP()
+	web.start(serverTLS)
 	r.waitForContact(ctx)
+	web.enableAPI(previous)
 	listener, err := r.listenForClients(ctx, sockets, limits, previous)
 	if err != nil {
 		return err
@@ -108,6 +111,7 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 		r.isServing.Store(false)
 		_ = listener.Close()
 		err = errors.Join(err, <-served)
+		defer web.stopAccepting()()
 		r.drainConnections()
 		return err
 	}
@@ -115,8 +119,8 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 	if options.OnTakeover != nil {
 		options.OnTakeover(successor.PeerPID)
 	}
-	_ = sockets.clients.Close() // No further TLS client may connect while stopHTTP waits.
-	stopHTTP()
+	defer web.stopAccepting()()
+	sockets.http = nil // The server closes it.
 	sockets.close()
 	err = <-served
 	r.exportConnections(successor, relay)

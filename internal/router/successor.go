@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,7 +162,7 @@ func (r *Router) exportConnections(channel *takeover.Channel, relay *takeover.Re
 		}
 		send := func(descriptor int) error { return channel.Send(message, descriptor) }
 		if c.PlainText != nil {
-			return relay.AddStream(c.PlainText, cmp.Or(time.Duration(r.maxUnstampedWait.Load()), minClientDelay), send)
+			return relay.AddStream(c.PlainText, r.getMaxUnstampedWait(), send)
 		}
 		return send(c.Descriptor)
 	})

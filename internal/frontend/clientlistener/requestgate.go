@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -24,7 +25,9 @@ var errRequestSize = errors.New("the HTTP request is too large, or does not stat
 
 // RequestGate is a net.Listener that returns a connection only once its first HTTP request has arrived whole. Until
 // then the connection costs a small stack and the bytes that it has sent, a fraction of its cost in an http.Server.
-// That server must disable keep-alives, since a second request would not pass the gate.
+// That server must close the connection after its reply unless it has authenticated the client, since a second request
+// does not pass the gate. Likewise a request to the API passes with its header alone if its body cannot wait in the gate,
+// and the server must end it soon if it has no valid login.
 type RequestGate struct {
 	net.Listener
 	maxRequestBytes int
@@ -144,16 +147,22 @@ func hasEmptyLine(data []byte) bool {
 	return bytes.Contains(data, []byte("\n\r\n")) || bytes.Contains(data, []byte("\n\n"))
 }
 
-// measureRequest returns the size of the request whose header is in data.
+// IsAPIRequest reports whether request is for the database, and not for monitoring.
+func IsAPIRequest(request *http.Request) bool { return strings.HasPrefix(request.URL.Path, "/v1/") }
+
+// measureRequest returns how much must arrive of the request whose header is in data.
 func measureRequest(data []byte, maxBytes int) (int, error) {
 	source := bytes.NewReader(data)
 	buffered := bufio.NewReaderSize(source, len(data))
 	request, parseErr := http.ReadRequest(buffered)
 	headerBytes := len(data) - source.Len() - buffered.Buffered()
-	switch {
-	case parseErr != nil:
+	if parseErr != nil {
 		return len(data), nil // The server explains the error, without a further read.
-	case request.ContentLength < 0 || request.ContentLength > int64(maxBytes-headerBytes):
+	}
+	switch isTooLarge := request.ContentLength < 0 || request.ContentLength > int64(maxBytes-headerBytes); {
+	case (isTooLarge || request.Header.Get("Expect") != "") && IsAPIRequest(request):
+		return headerBytes, nil
+	case isTooLarge:
 		return 0, errRequestSize
 	default:
 		return headerBytes + int(request.ContentLength), nil
@@ -165,5 +174,8 @@ type replayedConnection struct {
 	net.Conn
 	input io.Reader
 }
+
+// NetConn returns the connection of the gate's listener.
+func (c *replayedConnection) NetConn() net.Conn { return c.Conn }
 
 func (c *replayedConnection) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }

@@ -20,15 +20,17 @@ const testRequestBytes = 1000
 func TestReadRequestWaitsForAWholeRequest(t *testing.T) {
 	const post = "POST / HTTP/1.1\r\nHost: h\r\n"
 	for text, expectedErr := range map[string]error{
-		"GET / HTTP/1.1\r\nHost: h\r\n\r\n":                  nil,
-		"GET / HTTP/1.0\n\n":                                 nil,
-		"malformed\r\n\r\n":                                  nil,
-		post + "Content-Length: 2\r\n\r\nab":                 nil,
-		post + "Content-Length: 3\r\n\r\nab":                 io.EOF,
-		post + "\r":                                          io.EOF,
-		post + "Content-Length: 999\r\n\r\n":                 errRequestSize,
-		post + "Transfer-Encoding: chunked\r\n\r\n":          errRequestSize,
-		post + "X: " + strings.Repeat("x", testRequestBytes): errRequestSize,
+		"GET / HTTP/1.1\r\nHost: h\r\n\r\n":                    nil,
+		"GET / HTTP/1.0\n\n":                                   nil,
+		"malformed\r\n\r\n":                                    nil,
+		post + "Content-Length: 2\r\n\r\nab":                   nil,
+		"POST /v1/put HTTP/1.1\r\nContent-Length: 999\r\n\r\n": nil,
+		"POST /v1/put HTTP/1.1\r\nContent-Length: 3\r\n\r\nab": io.EOF,
+		post + "Content-Length: 3\r\n\r\nab":                   io.EOF,
+		post + "\r":                                            io.EOF,
+		post + "Content-Length: 999\r\n\r\n":                   errRequestSize,
+		post + "Transfer-Encoding: chunked\r\n\r\n":            errRequestSize,
+		post + "X: " + strings.Repeat("x", testRequestBytes):   errRequestSize,
 	} {
 		for _, source := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
 			data, err := readRequest(source, testRequestBytes)
@@ -54,7 +56,7 @@ func FuzzReadRequest(f *testing.F) {
 		source := io.MultiReader(bytes.NewReader(data), iotest.ErrReader(iotest.ErrTimeout))
 		request, err := http.ReadRequest(bufio.NewReader(source))
 		require.NotErrorIs(t, err, iotest.ErrTimeout)
-		if err == nil {
+		if err == nil && !IsAPIRequest(request) {
 			_, err = io.Copy(io.Discard, request.Body)
 			require.NoError(t, err)
 		}

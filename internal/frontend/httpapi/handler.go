@@ -16,6 +16,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -33,6 +34,9 @@ type Config struct {
 	Fallback http.Handler
 	// AllowedHosts lists the names that the Host header may hold, besides localhost and IP addresses.
 	AllowedHosts []string
+	// ReviewLogin, if set, gets the result of each request's authentication before its body is read, and returns the
+	// one to use.
+	ReviewLogin func(writer http.ResponseWriter, request *http.Request, user string, err error) error
 }
 
 type handler struct {
@@ -72,7 +76,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			"host %.255q is not a name of this node: use its IP address or configured name", request.Host), "")
 	case h.isCrossOrigin(request):
 		writeError(writer, api.Errorf(api.CodeNoPerm, "cross-origin requests are not allowed"), "")
-	case h.config.Fallback == nil || strings.HasPrefix(request.URL.Path, "/v1/"):
+	case h.config.Fallback == nil || clientlistener.IsAPIRequest(request):
 		h.mux.ServeHTTP(writer, request)
 	default:
 		h.config.Fallback.ServeHTTP(writer, request)
@@ -82,7 +86,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // isCrossOrigin also covers a GET of the API, which the library allows. Other sites may link to the dashboard.
 func (h *handler) isCrossOrigin(request *http.Request) bool {
 	checked := *request
-	if strings.HasPrefix(request.URL.Path, "/v1/") {
+	if clientlistener.IsAPIRequest(request) {
 		checked.Method = http.MethodPost
 	}
 	return h.crossOrigin.Check(&checked) != nil
@@ -106,6 +110,9 @@ func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	err := rejectMisplacedArguments(request)
 	if err == nil {
 		current.access, err = h.authenticateRequest(request)
+	}
+	if h.config.ReviewLogin != nil {
+		err = h.config.ReviewLogin(writer, request, current.access.GetIdentity().Name, err)
 	}
 	if err != nil {
 		err = current.explainEarlyRefusal(err, current.openBody(writer, fairshare.Owner{Address: address}))

@@ -70,7 +70,7 @@ func (a Access) readPage(parent context.Context, request api.ChangesRequest) (ap
 		return api.ChangesPage{}, err
 	}
 	a.state = authorizedState
-	ctx, stop := a.service.watchAccess(parent, func(state *metadata.State) error {
+	ctx, stop := a.service.watchAccess(parent, nil, func(state *metadata.State) error {
 		return a.CheckFeedAccess(state, request.Table)
 	})
 	defer stop()

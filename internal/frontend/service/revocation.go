@@ -51,7 +51,9 @@ type watchSet struct {
 }
 
 type watch struct {
-	check  func(*metadata.State) error
+	check func(*metadata.State) error
+	// read is the request of an Access.Execute, or nil.
+	read   *api.Request
 	cancel context.CancelCauseFunc
 }
 
@@ -63,9 +65,11 @@ func (w *watch) applyState(state *metadata.State) {
 
 // watchAccess returns a context that ends, with check's error as its cause, once the control state fails check.
 // The caller must call the returned function when it stops waiting.
-func (s *Service) watchAccess(parent context.Context, check func(*metadata.State) error) (context.Context, func()) {
+func (s *Service) watchAccess(
+	parent context.Context, read *api.Request, check func(*metadata.State) error,
+) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(parent)
-	w, set := &watch{check, cancel}, &s.watchSet
+	w, set := &watch{check, read, cancel}, &s.watchSet
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	set.watches[w] = struct{}{}
@@ -75,6 +79,18 @@ func (s *Service) watchAccess(parent context.Context, check func(*metadata.State
 		set.mutex.Lock()
 		defer set.mutex.Unlock()
 		delete(set.watches, w)
+	}
+}
+
+// RefuseWaitingReads is RevokeReads for the reads of Access.Execute, in a router, whose state lacks the real rights. The
+// client's next attempt gets the nodes' denial.
+func (s *Service) RefuseWaitingReads(check func(*api.Request) *api.Error) {
+	s.watchSet.mutex.Lock()
+	defer s.watchSet.mutex.Unlock()
+	for w := range s.watchSet.watches {
+		if w.read != nil && check(w.read) != nil {
+			w.cancel(ErrAccessChanged)
+		}
 	}
 }
 

@@ -73,7 +73,7 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 	if HasEffect(request) {
 		return a.service.ExecuteCall(ctx, call)
 	}
-	callContext, stop := a.service.watchAccess(ctx, func(state *metadata.State) error {
+	callContext, stop := a.service.watchAccess(ctx, request, func(state *metadata.State) error {
 		if err := auth.CheckRequest(state, request); err != nil {
 			return err
 		}
@@ -81,6 +81,9 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 	})
 	defer stop()
 	response, err := a.service.ExecuteCall(callContext, call)
+	if errors.Is(context.Cause(callContext), ErrAccessChanged) { // The reply may have arrived at the same time.
+		return api.Response{Kind: request.Kind, Error: ErrAccessChanged}, ErrAccessChanged
+	}
 	if err != nil && HasCode(context.Cause(callContext), api.CodeNoPerm) {
 		response.Error = ConvertError(a.reviewRevocation(ctx, request, context.Cause(callContext)))
 		return response, response.Error

@@ -1,4 +1,4 @@
-package node
+package httpapi
 
 import (
 	"context"
@@ -13,7 +13,8 @@ import (
 
 func serveWithAge(t *testing.T, age *connectionAge, duration time.Duration) (connectionHeader string) {
 	ctx, recorder := context.WithValue(t.Context(), connectionAgeKey{}, age), httptest.NewRecorder()
-	new(node).limitConnectionAge(func(writer http.ResponseWriter, _ *http.Request) {
+	getLimits := func() (maxBusy, maxAge time.Duration) { return 15 * time.Second, 2 * time.Minute }
+	LimitConnectionAge(getLimits, func(writer http.ResponseWriter, _ *http.Request) {
 		time.Sleep(duration)
 		writer.WriteHeader(http.StatusOK)
 	})(recorder, httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil))
