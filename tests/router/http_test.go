@@ -142,7 +142,7 @@ func TestRevocationEndsAWaitingHTTPReadOfARouter(t *testing.T) {
 		statuses <- status
 	}()
 	time.Sleep(500 * time.Millisecond)
-	requireSuccess(t, root, `ADMIN user.alter '{"name": "app", "rights": {"bookings": ""}}'`)
+	requireSuccess(t, root, `ADMIN user.alter '{"name": "app", "rights": {"bookings": "none"}}'`)
 	select {
 	case status := <-statuses:
 		require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusForbidden}, status)

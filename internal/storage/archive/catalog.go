@@ -49,6 +49,16 @@ func (r *CatalogRecorder) RecordState(state *metadata.State, logIndex uint64, no
 	if count := len(r.catalogs); count > 0 && isSameCatalog(r.catalogs[count-1].State, state) {
 		return
 	}
+	if count := len(r.catalogs); count > 0 {
+		// Each state has its own copy of both lists, which takes 400 KiB at their limits. state is this recorder's own.
+		previous := r.catalogs[count-1].State
+		if reflect.DeepEqual(state.Users, previous.Users) {
+			state.Users = previous.Users
+		}
+		if reflect.DeepEqual(state.Tables, previous.Tables) {
+			state.Tables = previous.Tables
+		}
+	}
 	r.catalogs = append(r.catalogs, Catalog{State: state, ObservedAt: now.UTC(), LogIndex: logIndex})
 	if len(r.catalogs) > maxRecordedCatalogs {
 		r.catalogs = slices.Delete(r.catalogs, 0, 1)
