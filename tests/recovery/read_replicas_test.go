@@ -211,3 +211,34 @@ func TestReadReplicasReplaceEveryVoterWithTheirOwnStores(t *testing.T) {
 	require.NotContains(t, survivors.runCommand("status"), "a1 ")
 	require.Equal(t, exported, survivors.runCommand("export", "sailings"))
 }
+
+func TestReadReplicaServesItsOwnReadsAndRepairsItself(t *testing.T) {
+	cluster, voters := startWithReadReplicas(t, 2)
+	replica := selectNodes(t, cluster, func(name string) bool { return name == "dr1" })
+	start := voters.getField("position", "put", "sailings", "start", "v")
+	voters.importRows("bookings", "held")
+	last := voters.getField("position", "put", "sailings", "last", "v")
+	expected := voters.runCommand("export")
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	replica.runCommand("backup", "--output", backupDirectory)
+	require.Equal(t, expected, replica.runCommand("export", "--input", backupDirectory))
+
+	for _, damage := range [][]string{{"wipe", "dr1"}, {"flip-bit", "dr1", "current/store/data/MANIFEST-*"}} {
+		require.NoError(t, cluster.InjectFault("kill", "dr1"))
+		require.NoError(t, cluster.InjectFault(damage...))
+		require.NoError(t, cluster.InjectFault("start", "dr1"))
+		voters.waitForNode("dr1", "read_replica")
+		voters.waitForSuccess("verify")
+	}
+
+	// Without the voters, only the read replicas themselves can answer.
+	snapshot := replica.getField("snapshot", "snapshot")
+	replica.runCommand("get", "sailings", "last", "--at", snapshot)
+	for _, name := range []string{"a1", "b1", "c1"} {
+		require.NoError(t, cluster.InjectFault("pause", name))
+	}
+	for _, option := range [][]string{{"--after", last}, {"--stale", "1m"}, {"--at", snapshot}} {
+		require.Contains(t, replica.runCommand(append([]string{"get", "bookings", "k1"}, option...)...), "held", option)
+	}
+	require.Contains(t, replica.runCommand("changes", start, "--table", "sailings"), "last")
+}

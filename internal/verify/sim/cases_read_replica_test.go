@@ -273,3 +273,18 @@ func TestDemotedNodeIgnoresRelayedFrames(t *testing.T) {
 	release()
 	s.runFor(100 * time.Millisecond)
 }
+
+func TestHeartbeatSizeDoesNotGrowWithTheMembers(t *testing.T) {
+	const kindOffset, kindHeartbeat = 1, 3
+	s := startScenario(t, newReadReplicaConfig(topology{3, 10, false}, 10))
+	maxBytes := 0
+	s.network.addFault(&linkFault{matches: func(m *message) bool {
+		if m.channel == host.ChannelControl && m.payload[kindOffset] == kindHeartbeat {
+			maxBytes = max(maxBytes, len(m.payload))
+		}
+		return false
+	}})
+	s.runFor(time.Second)
+	require.Positive(t, maxBytes)
+	require.Less(t, maxBytes, 200, "the stamps of 40 members alone have 360 bytes")
+}

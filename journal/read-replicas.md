@@ -1,0 +1,80 @@
+# Read replicas
+
+**Problem.** An analytics node or a node in a second region was a voter. It could lead, it enlarged every majority, and at 30 ms it left 6.5% of the default scope's receipts strict.
+A group that returned after an absence fetched one copy of the backlog for each node across the long link ([F315](bugs/f315-returning-group-fetches-three-copies.md)).
+
+## Membership
+
+A read replica stays in the state in which an added member begins: `Learner` and `Joining`. Every majority already left out a `Joining` member, so code that knows nothing of the role fails safe.
+
+| Change of role | Verdict |
+|---|---|
+| Promotion as a new incarnation | It would restart the node's machines for nothing. No process of a read replica has confirmed anything |
+| Promotion leaves the member as `AddMember` and its join would | Chosen. It is three assignments, and the addition's safeguards all apply |
+| Demotion as a Raft change from voter to learner | Not built. A learner does not campaign, so a demoted controller with the longest log would block the election of the other voter of two. The removal solves that with `Departing`, which a demotion would have to repeat. An image of the voter's disk would also keep a valid incarnation |
+| Demotion as a removal whose last entry adds the member again | Chosen. The node finds its incarnation replaced, and the ordinary repair keeps its log and store. It costs a restart of the node's machines, and the member is absent for about one lease |
+
+The first design had no disk stamp for a read replica. It keeps the disk check: a learner whose Raft log has rolled back could be promoted later, and the repair needs no second path.
+The price is that a sole voter awaits its read replicas at a start. Without that wait, a recent image of it could rewrite Raft entries that a learner has applied.
+
+[Member roles](member-roles.md) planned a string under the key `Witness`, which 0.4.0 would reject. But 0.4.0 takes a state that it cannot decode for a damaged file. So the role has a second flag,
+and 0.4.0 stops at the cluster version instead.
+
+## Which frames
+
+Frames up to the source's commit index are not enough to apply them. The record that aborts entry *i* follows it, and can be beyond the commit index while a later write waits.
+
+| Option | Verdict |
+|---|---|
+| Apply by the frames' headers alone | Correct, but the last write before a pause needs two more frames, and idle probes are 100 ms apart |
+| Send the uncommitted frames up to the record | The replica's log could then be truncated, and it could hold orphans |
+| Send the applied frames, and a notice that stops below each entry whose record follows them | Chosen. In the simulator an idle cluster's last write is readable within 30 ms over a link of 15 ms |
+
+The limit is the source's applied position, which ends a frame, and not its commit index, which need not. It also groups the frames of up to 8 ms into one message and one sync.
+A read replica forwards what it has received with the same notice, so a level of the tree costs no sync.
+
+## Who feeds whom
+
+The leader chooses every source, as for a catch-up, and reuses that code's record of each replica and its test for a slow feed. No plan is stored: a node prefers a member of its group that is not behind it and has under two feeds.
+The same rule serves the voters of a distant group. Near voters do not use it, because a chained rebuild takes twice as long to restore their redundancy.
+
+Copies that cross a link of 15 ms, in the simulator at 400 kB/s of writes:
+
+| Case | Without the rule | With it |
+|---|---|---|
+| Nine read replicas, steady | 9.00 | 1.00 |
+| Five read replicas return, by log; by rebuild | 5.00; 5.00 | 1.00; 1.00 |
+| Three voters return, by log; by rebuild | 3.00; 3.00 | 1.02; 1.00 |
+| Time until those voters stream, by log; by rebuild | 0.39 s; 0.62 s | 0.39 s; 0.67 s |
+
+The link had no bandwidth limit, so the times show only what chaining costs. With the root paused, stalled or on a link of half the write rate, the other four stream again, and one copy still crosses.
+
+## The leader's cost
+
+A read replica confirms each sync to its source, but reports to the leader only every 50 ms. It gets every third lease heartbeat. Heartbeats also had each member's stamp and clock offset,
+so the leader's control traffic was quadratic ([F316](bugs/f316-thirty-nodes.md)).
+
+All figures below are from four cores of a shared machine with a load average of 70 to 85, by `tools/peerbench/scripts/run-read-replicas.sh`.
+The voters and the generator had three cores. The 21 read replicas shared the fourth, and the root and two others were paused. At 2,000 writes/s for 12 s, alternately:
+
+| Round | 9+1 nodes: p99, strict share, leader's cores | With 21 read replicas |
+|---|---|---|
+| 1 | 43.0 ms, 98.5%, 0.57 | 41.5 ms, 98.0%, 0.58 |
+| 2 | 22.5 ms, 99.87%, 0.68 | 18.4 ms, 99.99%, 0.71 |
+| 3 | 27.9 ms, 99.0%, 0.70 | 19.5 ms, 99.92%, 0.69 |
+
+The difference is within the machine's noise. With all 31 processes on the same four cores, 1,000 writes/s had a p99 of 87 ms: they lacked CPU.
+
+`GET STALE 1000` of rows of about 250 bytes, pipelined, with one core for each read replica and one for the three voters and all generators:
+
+| Read replicas | Reads/s | Per CPU second of the read replicas | Voters' CPU |
+|---|---|---|---|
+| 1 | 127,000 | 137,000 | 0.07 cores |
+| 2 | 232,000 | 143,000 | 0.08 |
+| 3 | 258,000 | 122,000 | 0.10 |
+
+The third row is probably limited by the generators' core. The voters' load stays flat because a read replica takes the second clock from its own group.
+
+## What the simulator found
+
+Two of the first 2,900 seeds failed, both in a change of role: [F474](bugs/f474-demoted-node-takes-relayed-frame.md) and [F475](bugs/f475-promoted-node-awaits-unusable-pins.md).
