@@ -50,6 +50,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Package tree](package-tree.md) | Areas with import rules, and what had to move to keep them |
 | [The front end's layers](frontend-split.md) | One service for RESP, HTTP and the router |
 | [The evaluator](evaluator.md) | A pure evaluator, and one table of operations |
+| [Read replicas](read-replicas.md) | A permanent learner, committed frames only, and one feed for each group |
 | [Member roles](member-roles.md) | Voting replicas and recipients of the log |
 | [Components and wiring](components-and-wiring.md) | The parts of the control plane, one wiring for the server and the simulator, and scripted tests |
 | [Data plane structure](data-plane-structure.md) | One state machine without I/O |
@@ -128,6 +129,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Torn appends](torn-appends.md) | A loss record for a damaged last record; gaps in orphan logs |
 | [Point-in-time recovery](point-in-time-recovery.md) | An archive of applied frames with their effects; dating the catalog; incremental backups |
 | [Backup and recovery](backup-and-recovery.md) | The format, and how a restored cluster starts |
+| [Recovery in place](recovery-in-place.md) | Survivors keep their stores, and catch up from the log |
 | [Restored positions](restored-positions.md) | Each restore continues at a random epoch |
 | [Routine operation](routine-operation.md) | Reloading TLS files, resetting a password and acknowledging a loss |
 | [Upgrades](upgrades.md) | A cluster version, reason codes, and the write gap of a rolling restart |

@@ -19,4 +19,4 @@ Each use was classified by asking what would go wrong if it included a node that
 
 **Check.** The simulator's traces of seeds 1 to 100 and 60,000,000 to 60,000,100 equal the parent commit's.
 The two sets are equal while only two roles exist, so no test checks the classification yet. `GetQuorumMembers` and the controller's
-promotion of learners still assume that every member votes.
+promotion of learners still assumed that every member votes. [Read replicas](read-replicas.md) changed that, and the stored form.

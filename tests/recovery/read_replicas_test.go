@@ -240,5 +240,5 @@ func TestReadReplicaServesItsOwnReadsAndRepairsItself(t *testing.T) {
 	for _, option := range [][]string{{"--after", last}, {"--stale", "1m"}, {"--at", snapshot}} {
 		require.Contains(t, replica.runCommand(append([]string{"get", "bookings", "k1"}, option...)...), "held", option)
 	}
-	require.Contains(t, replica.runCommand("changes", start, "--table", "sailings"), "last")
+	require.Contains(t, replica.runCommand("changes", start, "--table", "sailings", "--limit", "1"), "last")
 }
