@@ -114,6 +114,21 @@ func (s *Sum) Add(number Value) error {
 	return nil
 }
 
+// addNumbers is a Sum of two terms, which needs no big.Int for two integers of usual size.
+func addNumbers(a, b Value) (Value, error) {
+	const maxInt64Digits = 18
+	if len(a) <= maxInt64Digits && len(b) <= maxInt64Digits && !bytes.ContainsAny(a, ".eE") && !bytes.ContainsAny(b, ".eE") {
+		left, _ := strconv.ParseInt(string(a), 10, 64)
+		right, _ := strconv.ParseInt(string(b), 10, 64)
+		return strconv.AppendInt(make([]byte, 0, maxInt64Digits+2), left+right, 10), nil
+	}
+	var sum Sum
+	if err := cmp.Or(sum.Add(a), sum.Add(b)); err != nil {
+		return nil, err
+	}
+	return sum.GetValue(), nil
+}
+
 // shiftLeft multiplies number by 10^digitCount.
 func shiftLeft(number *big.Int, digitCount int64) {
 	if digitCount > 0 {

@@ -158,7 +158,8 @@ func (o *patchOperation) checkOperands() error {
 	case name == "increment" && o.value.GetKind() != KindNumber:
 		return fmt.Errorf(`the value of "increment" is %s; expected a number`, o.value.GetKind())
 	case name == "increment":
-		return new(Sum).Add(o.value)
+		_, err := addNumbers(Value("0"), o.value)
+		return err
 	default:
 		return nil
 	}
@@ -251,11 +252,10 @@ func applyIncrement(e *editor, operation *patchOperation) error {
 	if text == nil || text.GetKind() != KindNumber {
 		return errNotNumber
 	}
-	var sum Sum
-	if sum.Add(text) != nil || sum.Add(operation.value) != nil {
+	result, err := addNumbers(text, operation.value)
+	if err != nil {
 		return errResultDigits
 	}
-	result := sum.GetValue()
 	target.setText(result)
 	// Converting between decimal and binary takes longer than parsing.
 	return e.work.Spend(len(text) + 8*len(result))

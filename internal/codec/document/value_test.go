@@ -113,6 +113,9 @@ func TestNumbersAgreeWithRationalArithmetic(t *testing.T) {
 		var sum Sum
 		require.NoError(t, sum.Add(Value(a)))
 		require.NoError(t, sum.Add(Value(b)))
+		direct, err := addNumbers(Value(a), Value(b))
+		require.NoError(t, err)
+		require.Equal(t, sum.GetValue(), direct)
 		actual := parseRational(string(mustParse(t, string(sum.GetValue()))))
 		require.Zero(t, actual.Cmp(new(big.Rat).Add(parseRational(a), parseRational(b))))
 	})

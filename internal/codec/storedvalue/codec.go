@@ -118,17 +118,17 @@ func isStoredPlain(value []byte) bool {
 	return isCounter
 }
 
-// EncodeLike returns the stored form of value, which replaces the stored form previous in a table. It keeps the
-// dictionary of previous while the table allows that. Every reader of the row has needed that dictionary, so the choice
-// takes no clock, and is deterministic.
-func (c *Codec) EncodeLike(tableName, value, previous []byte) []byte {
+// EncodeRow returns the stored form of a value that the leader has computed. It takes the table's newest dictionary with
+// which it has decoded a value. Some gateway has waited for that dictionary's activation, so the choice needs no clock.
+func (c *Codec) EncodeRow(tableName, value []byte) []byte {
 	if isStoredPlain(value) {
 		return value
 	}
-	current := c.catalog.Load()
-	selected := current.byID[GetDictionaryID(previous)]
-	if !slices.Contains(current.tables[string(tableName)].dictionaries, selected) {
-		selected = c.plain
+	selected := c.plain
+	for _, d := range c.catalog.Load().tables[string(tableName)].dictionaries {
+		if d.isInUse.Load() {
+			selected = d
+		}
 	}
 	return selected.encode(nil, value)
 }
@@ -145,6 +145,9 @@ func (c *Codec) decodeInto(output, stored []byte) ([]byte, *api.Error) {
 	if d == nil {
 		return nil, api.Errorf(api.CodeRefused,
 			"this node lacks compression dictionary %d: its control state is behind, or the table was dropped", id)
+	}
+	if !d.isInUse.Load() {
+		d.isInUse.Store(true)
 	}
 	value, err := d.decode(output, stored)
 	if err != nil {

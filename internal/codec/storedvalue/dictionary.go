@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -18,7 +19,9 @@ const decoderSlackBytes = 16
 // dictionary compresses with one zstd dictionary, or with none.
 type dictionary struct {
 	// usableAt gives the other gateways time to learn the dictionary before they must read with it.
-	usableAt           time.Time
+	usableAt time.Time
+	// isInUse says that this process has decoded a value with the dictionary.
+	isInUse            atomic.Bool
 	encoders, decoders sync.Pool
 	// smallEncoders has no New function without a dictionary, or with one beyond the limits of package smallzstd.
 	smallEncoders sync.Pool

@@ -67,6 +67,24 @@ func trainTable(state *metadata.State) (stored []byte) {
 	return encodeValue(codec, generatePersonalDocument(random))
 }
 
+func TestLeaderEncodesWithADictionaryOnlyOnceAValueHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := &metadata.State{Tables: []metadata.Table{{ID: 1, Name: "t"}}}
+		stored, leader := trainTable(state), NewCodec(nil)
+		leader.SetState(state)
+		value := generatePersonalDocument(rand.New(rand.NewPCG(3, 4)))
+		require.Zero(t, GetDictionaryID(leader.EncodeRow([]byte("t"), value)))
+		_, err := leader.Decode(stored)
+		require.Nil(t, err)
+		require.Equal(t, state.LastDictionary, GetDictionaryID(leader.EncodeRow([]byte("t"), value)))
+		require.Zero(t, GetDictionaryID(leader.EncodeRow([]byte("other"), value)))
+
+		state.Tables[0].DictionaryMode = metadata.DictionaryNone
+		leader.SetState(state)
+		require.Zero(t, GetDictionaryID(leader.EncodeRow([]byte("t"), value)))
+	})
+}
+
 func TestOnlyTheContentModeKeepsTextOfRows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		state := &metadata.State{Tables: []metadata.Table{{ID: 1, Name: "t", DictionaryMode: metadata.DictionaryNone}}}

@@ -84,11 +84,11 @@ func (b *Batch) IsSequenced(offset int) bool { return b != nil && b.requests[off
 type Preparer struct {
 	store   storage.Store
 	catalog *catalog
-	codec   *storedvalue.Codec
+	speculator
 }
 
 // GetPreparer returns the Preparer for the last SetState.
-func (s *Sequencer) GetPreparer() *Preparer { return &Preparer{s.store, s.catalog, s.codec} }
+func (s *Sequencer) GetPreparer() *Preparer { return &Preparer{s.store, s.catalog, s.speculator} }
 
 // Prepare returns a batch for OpenBatch, or nil if p is nil or a read fails. It does not wait for the disk.
 func (p *Preparer) Prepare(requests []api.Request) *Batch {
@@ -108,7 +108,7 @@ func (p *Preparer) Prepare(requests []api.Request) *Batch {
 			return nil // A worker repeats the read, and reports the error.
 		}
 		if r.markReadyIfRead(); r.state == stateReady {
-			speculateEdits(p.codec, r)
+			p.speculateEdits(r)
 			if r.transaction.HasDocuments() && readOwners(p.store, storedvalue.ReadOptions{MemoryOnly: true}, r) != nil {
 				r.state, r.needsOwners = stateReading, true // A worker repeats the read, and reports an error.
 			}

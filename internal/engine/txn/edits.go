@@ -14,7 +14,8 @@ import (
 // A write that reads rows as documents has edits (evaluate/documents.go), which take far longer than the rest of its
 // sequencing. They are computed in up to three stages, each of which keeps the results whose rows are unchanged:
 //
-//  1. The goroutine that reads the rows computes the edits speculatively, up to evaluate.MaxSmallWork.
+//  1. The goroutine that reads the rows computes the edits speculatively, up to evaluate.MaxSmallWork, unless the
+//     rows are hot (hot_rows.go).
 //  2. The sequencer compares their rows with the overlay, and repeats the outdated edits itself, up to the same limit.
 //     A hot row of a usual size therefore costs no round trip to a worker, and no attempt fails.
 //  3. A larger edit takes a reservation, and a worker reads and computes the rest. Until that write is sequenced, later
@@ -53,10 +54,17 @@ type reservation struct {
 	hasJob       bool
 }
 
-// speculateEdits is stage 1. It runs outside the state machine, once the rows of r are read.
-func speculateEdits(codec *storedvalue.Codec, r *prefetchedRequest) {
-	if r.transaction.HasDocuments() {
-		r.transaction.ComputeEdits(codec, prefetchedRows{}, r.transaction.GetSpeculativeWork())
+// speculator runs stage 1. It is safe for concurrent use.
+type speculator struct {
+	codec   *storedvalue.Codec
+	hotRows *hotRows
+}
+
+// speculateEdits runs outside the state machine, once the rows of r are read. It leaves hot rows to stage 2, but not
+// those of an expiry, which has no stage 3.
+func (s speculator) speculateEdits(r *prefetchedRequest) {
+	if r.transaction.HasDocuments() && (s.hotRows.hasColdDocument(r) || r.transaction.GetSpeculativeWork() == evaluate.MaxWork) {
+		r.transaction.ComputeEdits(s.codec, prefetchedRows{}, r.transaction.GetSpeculativeWork())
 	}
 }
 
@@ -66,19 +74,29 @@ type prefetchedRows struct{}
 // GetRow implements evaluate.RowSource.
 func (prefetchedRows) GetRow(_ int, key *evaluate.Key, _ int) storedvalue.Value { return key.Value }
 
+// GetTextCache implements evaluate.RowSource.
+func (prefetchedRows) GetTextCache() *evaluate.TextCache { return nil }
+
 // currentRows is the evaluate.RowSource of stage 2. It changes no key and adds no dependency, because the request may yet
 // wait, and a write that it has seen may abort meanwhile.
 type currentRows struct {
 	overlay *overlay
 	request *prefetchedRequest
+	texts   evaluate.TextCache
+	hotRows *hotRows
 }
+
+// GetTextCache implements evaluate.RowSource.
+func (c *currentRows) GetTextCache() *evaluate.TextCache { return &c.texts }
 
 // GetRow implements evaluate.RowSource.
 func (c *currentRows) GetRow(offset int, key *evaluate.Key, _ int) storedvalue.Value {
-	if value, isFound := c.findInOverlay(offset); isFound {
-		return value
+	value, isFound := c.findInOverlay(offset)
+	if !isFound {
+		value = key.Value
 	}
-	return key.Value
+	c.hotRows.setHot(key.Hash, value.Version != key.Value.Version)
+	return value
 }
 
 func (c *currentRows) findInOverlay(offset int) (value storedvalue.Value, isFound bool) {
@@ -112,6 +130,9 @@ func (j *jobRows) GetRow(offset int, key *evaluate.Key, maxBytes int) storedvalu
 	return key.Value
 }
 
+// GetTextCache implements evaluate.RowSource.
+func (*jobRows) GetTextCache() *evaluate.TextCache { return nil }
+
 // completeEdits reports whether r can be evaluated now. Otherwise r is in stateEditing, and is sequenced again later.
 func (s *Sequencer) completeEdits(r *prefetchedRequest) (isComplete bool) {
 	set := &s.reservations
@@ -121,7 +142,7 @@ func (s *Sequencer) completeEdits(r *prefetchedRequest) (isComplete bool) {
 	if !r.transaction.HasDocuments() {
 		return true
 	}
-	s.currentRows = currentRows{&s.overlay, r}
+	s.currentRows.request = r
 	spentWork, isComplete := r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxSmallWork)
 	s.editWork += spentWork
 	if isComplete && s.completeOwners(r) {

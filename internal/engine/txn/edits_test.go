@@ -2,8 +2,11 @@ package txn
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -183,4 +186,35 @@ func TestNowIsTheTimeOfSequencing(t *testing.T) {
 
 func TestPatchNeedsClusterVersion5(t *testing.T) {
 	assert.ErrorContains(t, newFixture(t).write(newPatch("k", `{}`)).Error, "quorate upgrade finalize")
+}
+
+// BenchmarkHotRow patches one booking of 1 KiB, in batches that are prepared before any of them is sequenced.
+func BenchmarkHotRow(b *testing.B) {
+	const batchLength = 64
+	f, put := newDocumentFixture(b), newDocumentPut("k", 0, 0)
+	random := rand.New(rand.NewPCG(1, 1))
+	put.Value = []byte(`{"reference":"TF00001973124811490041","status":"confirmed","n":1746503664388,"containers":[{}`)
+	for len(put.Value) < 1000 {
+		put.Value = fmt.Appendf(put.Value, `,{"number":"TFRU%07d","equipment":"45G1","seal":"%d","gross_weight_kg":%d}`,
+			random.IntN(1e7), random.Uint32(), random.IntN(3e4))
+	}
+	put.Value = append(put.Value, "]}"...)
+	f.write(put)
+	requests := slices.Repeat([]api.Request{{Operations: []api.Operation{newPatch("k", incrementPatch)}}}, batchLength)
+	var preparation, sequencing time.Duration
+	for b.Loop() {
+		f.applyAll()
+		f.responses = nil
+		start := time.Now()
+		batch := f.sequencer.OpenBatch(requests, f.sequencer.GetPreparer().Prepare(requests))
+		f.sequencer.Prefetch(batch)
+		f.finishReads()
+		preparedAt := time.Now()
+		f.sequencer.Admit(f.host.Time, f.queue, batch, new(1<<30))
+		preparation, sequencing = preparation+preparedAt.Sub(start), sequencing+time.Since(preparedAt)
+		f.finishWrites()
+		f.requireSuccesses(batchLength)
+	}
+	b.ReportMetric(float64(preparation)/float64(b.N*batchLength), "preparation-ns/patch")
+	b.ReportMetric(float64(sequencing)/float64(b.N*batchLength), "sequencer-ns/patch")
 }

@@ -234,7 +234,7 @@ func (s *Sequencer) completeExpiryEdit(r *prefetchedRequest) bool {
 	if r.setIndexes(s.catalog, true); !r.transaction.HasDocuments() {
 		return true
 	}
-	s.currentRows = currentRows{&s.overlay, r}
+	s.currentRows.request = r
 	_, isComplete := r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxWork)
 	return isComplete && s.completeOwners(r)
 }

@@ -128,7 +128,7 @@ func (s *Sequencer) startJob(job *readJob, onEnd func()) {
 func (s *Sequencer) runReads(requests []*prefetchedRequest, done func()) {
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
-		unixMillis: s.PassedMillis, codec: s.codec,
+		unixMillis: s.PassedMillis, speculator: s.speculator,
 	}
 	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(requests) }, done)
 }

@@ -18,9 +18,9 @@ type prefetcher struct {
 	host          host.Host
 	store         storage.Store
 	awaitedTables *awaitedTableReader
-	codec         *storedvalue.Codec
-	isSpilled     bool
-	unixMillis    int64
+	speculator
+	isSpilled  bool
+	unixMillis int64
 }
 
 // readAll has three phases, so that the rows of all requests form one batch. Each request still makes its own reads in
@@ -36,7 +36,7 @@ func (p *prefetcher) readAll(requests []*prefetchedRequest) error {
 		return err
 	}
 	for _, r := range requests {
-		speculateEdits(p.codec, r)
+		p.speculateEdits(r)
 		if r.query == nil {
 			continue
 		}

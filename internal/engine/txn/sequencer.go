@@ -124,6 +124,7 @@ type Sequencer struct {
 	sharedJobs   sharedJobs
 	reservations reservations
 	codec        *storedvalue.Codec
+	speculator   speculator
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
@@ -142,7 +143,7 @@ func NewSequencer(
 	h host.Host, store storage.Store, log storage.Log, appender Appender, tracker *commit.Tracker, m *monitor.Monitor,
 	maxOverlayBytes int,
 ) *Sequencer {
-	return &Sequencer{
+	s := &Sequencer{
 		Scopes: newScopes(m), host: h, store: store, appender: appender, tracker: tracker,
 		awaitedTables:  newAwaitedTableReader(log),
 		overlayBytes:   fairshare.Accounts{Limit: maxOverlayBytes, HeadroomDivisor: overlayHeadroomDivisor},
@@ -155,6 +156,9 @@ func NewSequencer(
 		snapshots:      newSnapshotQueue(store, appender),
 		safeIndexScope: newSafeIndexScope("lost ID"),
 	}
+	s.speculator = speculator{s.codec, new(hotRows)}
+	s.currentRows = currentRows{overlay: &s.overlay, hotRows: s.speculator.hotRows}
+	return s
 }
 
 // SetState follows the control state, and logs the changes that affect apply. The first call therefore logs

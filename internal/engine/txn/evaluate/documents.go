@@ -63,6 +63,8 @@ type RowSource interface {
 	// GetRow returns the row of key, whose first operation is at offset. It may leave out a value of over maxBytes, or
 	// one that would have to be read, as storedvalue.ReadOptions does.
 	GetRow(offset int, key *Key, maxBytes int) storedvalue.Value
+	// GetTextCache may return nil.
+	GetTextCache() *TextCache
 }
 
 // planDocuments marks the operations that need an edit. An ADD needs one if it shares its key with another, because the
@@ -112,7 +114,7 @@ func (t *Transaction) ComputeEdits(codec *storedvalue.Codec, rows RowSource, wor
 			}
 			if indexes := t.getFirstKey(i).indexes; !key.edit.isValid(row, indexes, remainingWork) {
 				work := document.Work{Limit: min(workLimit-spentWork, remainingWork)}
-				computed := computeEdit(codec, operation, row, indexes, &work)
+				computed := computeEdit(editCodec{codec, rows.GetTextCache()}, operation, row, indexes, &work)
 				spentWork += min(work.Spent, work.Limit)
 				if computed.work <= remainingWork && (work.Spent > work.Limit || row.OmittedBytes > 0) {
 					return spentWork, false
@@ -164,7 +166,7 @@ var conflictWorkLimit = newConflict(api.ConflictInvalidResult,
 
 // computeEdit stops once work is used up, and the edit then has conflictWorkLimit.
 func computeEdit(
-	codec *storedvalue.Codec, operation *api.Operation, row *storedvalue.Value, indexes *IndexSet, work *document.Work,
+	codec editCodec, operation *api.Operation, row *storedvalue.Value, indexes *IndexSet, work *document.Work,
 ) *edit {
 	result := &edit{isFound: row.Found, input: row.Data, omittedBytes: row.OmittedBytes, indexes: indexes}
 	err := result.applyOperation(codec, operation, work)
@@ -192,7 +194,7 @@ var (
 )
 
 // applyOperation sets output, timeConditions and the changes of the indexes.
-func (e *edit) applyOperation(codec *storedvalue.Codec, operation *api.Operation, work *document.Work) error {
+func (e *edit) applyOperation(codec editCodec, operation *api.Operation, work *document.Work) error {
 	operandBytes := operation.CountConditionBytes()
 	if operation.Kind == api.OpPatch {
 		operandBytes += len(operation.Value)
@@ -238,9 +240,12 @@ func (e *edit) applyOperation(codec *storedvalue.Codec, operation *api.Operation
 }
 
 // parseInput returns the row before the operation, or why it is no document.
-func (e *edit) parseInput(codec *storedvalue.Codec) (_ document.Value, text []byte, _ error) {
+func (e *edit) parseInput(codec editCodec) (_ document.Value, text []byte, _ error) {
 	if !e.isFound {
 		return nil, nil, errAbsent
+	}
+	if text := codec.cache.findText(e.input); text != nil {
+		return bytes.TrimSpace(text), text, nil
 	}
 	text, decodeErr := codec.Decode(e.input)
 	parsed, err := document.Parse(text)
@@ -255,7 +260,7 @@ func (e *edit) parseInput(codec *storedvalue.Codec) (_ document.Value, text []by
 
 // applyPatch sets output, and returns the new row.
 func (e *edit) applyPatch(
-	codec *storedvalue.Codec, operation *api.Operation, oldText []byte, work *document.Work,
+	codec editCodec, operation *api.Operation, oldText []byte, work *document.Work,
 ) (document.Value, error) {
 	patch, err := document.ParsePatch(operation.Value)
 	if err != nil {
@@ -265,7 +270,8 @@ func (e *edit) applyPatch(
 	if err != nil {
 		return nil, err
 	}
-	e.output = codec.EncodeLike(operation.Table, newText, e.input)
+	e.output = codec.EncodeRow(operation.Table, newText)
+	codec.cache.addText(e.input, e.output, newText)
 	return bytes.TrimSpace(newText), nil
 }
 

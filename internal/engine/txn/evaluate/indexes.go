@@ -100,7 +100,7 @@ func (e *edit) appendDifference(definition *index.Definition, removed, added []i
 }
 
 // findNewDocument returns the row that operation leaves, unless it is a patch, or sets e.rejection.
-func (e *edit) findNewDocument(codec *storedvalue.Codec, operation *api.Operation, work *document.Work) (document.Value, error) {
+func (e *edit) findNewDocument(codec editCodec, operation *api.Operation, work *document.Work) (document.Value, error) {
 	switch operation.Kind {
 	case api.OpAdd:
 		sum, _ := addToCounter(operation, &storedvalue.Value{Found: e.isFound, Data: e.input}) // Evaluate reports a conflict.
