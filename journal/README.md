@@ -63,6 +63,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Saying why writes stop](write-outages.md) | Readiness, confirmation of commands, and full disks |
 | [Admission credits](admission-credits.md) | A window for each user, which the leader scales |
 | [Overload](overload.md) | Slowing closed loops and refusing open ones |
+| [Overload of the server's own CPU](input-overload.md) | A fair queue of unread sockets, refusals without allocation, and admitted work first |
 | **Speed** | |
 | [Store write path](store-write-path.md) | A write buffer and separate values in front of Pebble |
 | [Value log](value-log.md) | Stable record IDs behind Pebble, and an index that is only a cache |
@@ -119,6 +120,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Rebuild](rebuild.md) | Four connections, files kept across checkpoints, and why there is one source |
 | [A rebuild that ends caught up](rebuild-convergence.md) | Two holders of the log, a busy source, and key ranges from several replicas |
 | [Long operations](long-operations.md) | The p99 during each, the pace of a mass expiry, and the row filter after a restart |
+| [A router's CPU time](router-cpu.md) | The sockets' roofline, why io_uring gains nothing, and the cache misses that remain |
 | [CPU per write](cpu-per-write.md) | Fewer frames and applies under load, and a router without garbage; what gained nothing |
 | [A hash index in the write buffer](store-hash-buffer.md) | Half the CPU per write; why huge pages lost, and what remains |
 | [A filter of row keys](store-row-filter.md) | Absent keys from memory, and a slow eviction in Pebble's cache |

@@ -83,6 +83,8 @@ node. Clients with a timeout of 700 ms, shorter than the detection, had the same
 
 ## A read budget for direct clients
 
+Since 0.5.0, [the poller's queue](input-overload.md) replaces this budget.
+
 The second design read every request on arrival, so a node with 6,000 clients paid a read and a write for each refusal. No cheaper refusal
 can fix that: the cost is the kernel's. Two requests share the calls only if one waits for the other, and each client sends 9 a second.
 So 90% and 100 ms cannot both hold on two cores, and goodput comes first. While a node sheds, its poller reads a bounded number of sockets

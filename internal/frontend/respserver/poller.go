@@ -32,7 +32,7 @@ const (
 //
 // Admitted work comes first. A round is short, and if connections are left over, the next one waits until the process
 // has nothing else to run. So an overload accumulates in the sockets, where it costs nothing, and where the requests of a
-// connection come to share one read and one write. See journal/overload.md.
+// connection come to share one read and one write. See journal/input-overload.md.
 //
 // The poller runs the same reader as a connection's own goroutine does. When that reader must wait, it
 // keeps the current goroutine, and the poller continues on a new one.
