@@ -2,6 +2,7 @@ package document
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -25,7 +26,8 @@ func ParseCondition(source *api.FieldCondition) (condition Condition, err error)
 	if condition.Pointer, err = ParsePointer(string(source.Pointer)); err != nil || source.IsNow {
 		return condition, err
 	}
-	if condition.Operand, err = ParseOperand(source.Operand); err != nil {
+	condition.Operand, err = ParseOperand(source.Operand)
+	if err != nil && !errors.Is(err, errExponent) {
 		err = fmt.Errorf(`the operand %.64q is not valid JSON (a string needs its double quotes): %w`, source.Operand, err)
 	}
 	return condition, err

@@ -11,12 +11,8 @@ import (
 // original text. So 1,000 operations on a large document cost about as much as one, which splicing the text for each
 // operation would not achieve.
 
-const (
-	// maxLinearSearches of an object take about as long as indexing its members.
-	maxLinearSearches = 8
-	// movedElementsPerWork elements of an array are shifted in about the time in which one byte is parsed.
-	movedElementsPerWork = 8
-)
+// maxLinearSearches of an object take about as long as indexing its members.
+const maxLinearSearches = 8
 
 // node is a value in a document that is being edited.
 type node struct {
@@ -201,7 +197,7 @@ func (e *editor) addValue(pointer Pointer, value Value) error {
 		return errArrayIndex
 	}
 	container.children = slices.Insert(container.children, index, node{source: value, valueEnd: int32(len(value))})
-	return e.work.Spend((len(container.children) - index) / movedElementsPerWork)
+	return e.work.Spend(len(container.children) - index)
 }
 
 // removeValue needs a pointer that is not empty.
@@ -219,7 +215,7 @@ func (e *editor) removeValue(pointer Pointer) error {
 		return nil
 	}
 	container.children = slices.Delete(container.children, offset, offset+1)
-	return e.work.Spend((len(container.children) - offset) / movedElementsPerWork)
+	return e.work.Spend(len(container.children) - offset)
 }
 
 // mergeObject applies patch, which is a KindObject, as RFC 7396 defines.

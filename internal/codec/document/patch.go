@@ -14,7 +14,8 @@ const MaxPatchOperations = 1000
 // ErrWorkLimit says that a Work has been used up.
 var ErrWorkLimit = errors.New("the work limit is exceeded")
 
-// Work bounds the time and the memory of an evaluation. Its unit is one byte that is parsed or copied.
+// Work bounds the time and the memory of an evaluation. Its unit is one byte that is parsed or copied, or one
+// element of an array that is shifted.
 type Work struct{ Spent, Limit int }
 
 // Spend returns ErrWorkLimit if amount takes w beyond its limit.

@@ -5,8 +5,10 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -27,19 +29,33 @@ import (
 const (
 	// maxEditJobs bounds the workers of stage 3, and the memory of their results, which is evaluate.MaxWork for each.
 	maxEditJobs = 8
+	// The edits of one row run in series, at about 80 MiB/s. So maxReservedBytes of rows end well within
+	// forward.HoldTimeout. In a longer queue, each write would reach its job just before it timed out.
+	maxReservedBytes = 96 << 20
+	// A reservation counts as the size of its rows, within these bounds. A job reads no more than the upper one.
+	minReservationBytes, maxReservationBytes = 8 << 10, evaluate.MaxWork / 2
 	// workPerOperation takes about as long as the sequencing of one operation.
 	workPerOperation = 512
 )
 
+var errReservationsFull = api.NewOverloadError("this user's share of the leader's queue for writes of large documents is full")
+
 // reservations orders the writes that need stage 3, and those that wait for them.
 type reservations struct {
 	// last maps the hash of a key to its latest reservation.
-	last map[uint64]*reservation
+	last     map[uint64]*reservation
+	rowBytes fairshare.Accounts
 	// jobCount reservations have hasJob, and awaitingJob lists those that will.
 	jobCount    int
 	awaitingJob deque.Deque[*reservation]
 	// hasWoken says that a request has become ready, perhaps in a stream that this pass has already visited.
 	hasWoken bool
+}
+
+func newReservations() reservations {
+	return reservations{
+		last: map[uint64]*reservation{}, rowBytes: fairshare.Accounts{Limit: maxReservedBytes, HeadroomDivisor: overlayHeadroomDivisor},
+	}
 }
 
 // reservation belongs to a request that has had to wait. It reserves nothing before hashes is set.
@@ -48,6 +64,9 @@ type reservation struct {
 	// request is nil once it is sequenced or discarded.
 	request *prefetchedRequest
 	hashes  []uint64
+	// byteCount counts toward account, which is nil before hashes is set.
+	byteCount int
+	account   *fairshare.Account
 	// blockerCount reservations have this one among their waiters.
 	blockerCount int
 	waiters      []*reservation
@@ -133,30 +152,54 @@ func (j *jobRows) GetRow(offset int, key *evaluate.Key, maxBytes int) storedvalu
 // GetTextCache implements evaluate.RowSource.
 func (*jobRows) GetTextCache() *evaluate.TextCache { return nil }
 
-// completeEdits reports whether r can be evaluated now. Otherwise r is in stateEditing, and is sequenced again later.
-func (s *Sequencer) completeEdits(r *prefetchedRequest) (isComplete bool) {
-	set := &s.reservations
-	if r.reservation == nil && len(set.last) > 0 && set.waitForWrittenKeys(r) {
-		return false
+// completeEdits reports whether r can be evaluated now. Otherwise r is refused, or is in stateEditing and is sequenced
+// again later.
+func (s *Sequencer) completeEdits(r *prefetchedRequest) (isComplete bool, refusal *api.Error) {
+	set, spentWork, hasDocuments := &s.reservations, 0, r.transaction.HasDocuments()
+	if isComplete = true; hasDocuments {
+		s.currentRows.request = r
+		spentWork, isComplete = r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxSmallWork)
+		s.editWork += spentWork
 	}
-	if !r.transaction.HasDocuments() {
-		return true
-	}
-	s.currentRows.request = r
-	spentWork, isComplete := r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxSmallWork)
-	s.editWork += spentWork
-	if isComplete && s.completeOwners(r) {
+	switch {
+	case isComplete && r.reservation == nil && len(set.last) > 0 && set.waitForWrittenKeys(r):
+		return false, nil
+	case isComplete && (!hasDocuments || s.completeOwners(r)):
 		if spentWork > 0 {
 			s.host.CountEvent("edit_repeated")
 		}
-		return true
+		return true, nil
+	case !r.reservation.isReserving() && !s.chargeReservation(r):
+		return false, errReservationsFull
 	}
 	r.startWait()
 	if set.reserveDocuments(r) && set.takeJob(r.reservation) {
 		s.startEditJob(r)
 	}
-	return false
+	return false, nil
 }
+
+// chargeReservation reports whether the user of r may reserve its documents.
+func (s *Sequencer) chargeReservation(r *prefetchedRequest) (isCharged bool) {
+	byteCount := 0
+	for i := range r.keys {
+		if r.transaction.IsDocumentKey(i) {
+			row := s.currentRows.GetRow(i, &r.keys[i], 0)
+			byteCount += row.OmittedBytes + storedvalue.GetSize(row.Data)
+		}
+	}
+	byteCount = min(max(byteCount, minReservationBytes), maxReservationBytes)
+	account := s.reservations.rowBytes.GetAccount(r.User)
+	if !account.HasCapacity(byteCount) {
+		return false
+	}
+	own := s.reservations.getReservation(r)
+	own.account, own.byteCount = account, byteCount
+	account.Add(byteCount)
+	return true
+}
+
+func (r *reservation) isReserving() bool { return r != nil && r.hashes != nil }
 
 func (r *prefetchedRequest) startWait() { r.state, r.isFirstInSession = stateEditing, true }
 
@@ -203,11 +246,8 @@ func (set *reservations) waitForWrittenKeys(r *prefetchedRequest) (isWaiting boo
 // reserveDocuments reports whether the earlier reservations of the documents of r have ended.
 func (set *reservations) reserveDocuments(r *prefetchedRequest) (isFirst bool) {
 	own := set.getReservation(r)
-	if own.hashes != nil {
+	if own.isReserving() {
 		return true
-	}
-	if set.last == nil {
-		set.last = map[uint64]*reservation{}
 	}
 	for i := range r.keys {
 		hash := r.keys[i].Hash
@@ -248,6 +288,7 @@ func (r *prefetchedRequest) releaseReservation() {
 	}
 	set := own.set
 	r.reservation, own.request = nil, nil
+	own.account.Add(-own.byteCount)
 	for _, hash := range own.hashes {
 		deleteIfNewest(set.last, hash, own)
 	}

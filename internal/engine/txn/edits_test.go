@@ -59,7 +59,7 @@ func (f *fixture) finishWrites() (roundCount int) {
 	f.durable[0], f.grants.SafeIndex = f.GetLastIndex(), f.GetLastIndex()
 	f.tracker.Advance(f.host.Time)
 	set := &f.sequencer.reservations
-	require.Zero(f.t, len(set.last)+set.jobCount+set.awaitingJob.Len())
+	require.Zero(f.t, len(set.last)+set.jobCount+set.awaitingJob.Len()+set.rowBytes.GetTotal())
 	return roundCount
 }
 
@@ -169,6 +169,20 @@ func TestTransactionBeyondItsLimitsIsAConflict(t *testing.T) {
 	f.admitWrites(patches[:4])
 	f.finishWrites()
 	f.requireSuccesses(1)
+}
+
+func TestLongQueueOfLargePatchesIsRefusedAtOnce(t *testing.T) {
+	f := newDocumentFixture(t)
+	f.write(newDocumentPut("k", 0, 1<<20-100))
+	batches := f.admitWrites(slices.Repeat([][]api.Operation{{newPatch("k", incrementPatch)}}, 100)...)
+	require.Len(t, f.responses, 15)
+	assert.Equal(t, api.ErrorOverload, f.responses[0].Error.Reason)
+	for _, batch := range batches[2:85] {
+		batch.Abandon()
+	}
+	f.responses = nil
+	f.finishWrites()
+	f.requireSuccesses(2)
 }
 
 func TestNowIsTheTimeOfSequencing(t *testing.T) {

@@ -152,6 +152,7 @@ func NewSequencer(
 		seed:           hashSeed(h.WallTime().UnixNano()),
 		merged:         mergedIDs{indexes: map[api.RequestID]uint64{}},
 		outcomes:       newOutcomeOverlay(),
+		reservations:   newReservations(),
 		codec:          storedvalue.NewCodec(nil),
 		snapshots:      newSnapshotQueue(store, appender),
 		safeIndexScope: newSafeIndexScope("lost ID"),

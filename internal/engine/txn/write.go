@@ -73,8 +73,8 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		r.state = stateUnconfirmed
 		return nil
 	}
-	if !s.completeEdits(r) {
-		return nil
+	if isComplete, err := s.completeEdits(r); !isComplete {
+		return err
 	}
 	if err := r.transaction.FindRejectedPut(); err != nil {
 		return err

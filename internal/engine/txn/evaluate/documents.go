@@ -19,7 +19,7 @@ import (
 
 // The unit of these limits is that of document.Work.
 const (
-	// MaxWork limits one transaction, to about 16 MiB of rows. Beyond it, the transaction is a conflict.
+	// MaxWork limits one transaction, to about 16 MiB of patched rows. Beyond it, the transaction is a conflict.
 	MaxWork = 64 << 20
 	// MaxSmallWork takes about 100 µs, and suffices for a patch of a row of 12 KiB.
 	MaxSmallWork = 64 << 10
