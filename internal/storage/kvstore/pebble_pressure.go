@@ -41,7 +41,7 @@ func computePressures(metrics *pebble.Metrics, bufferedBytes uint64, writeBuffer
 		// Writes stall once two generations have filled during one flush, which takes at least 1.5 buffers.
 		flush: scaleBetween(countBuffers(bufferedBytes), 0.5, 1),
 		compaction: max(
-			scaleBetween(float64(metrics.Levels[0].Sublevels), 14, 28), scaleBetween(garbageRatio, targetGarbageRatio,
+			scaleBetween(float64(metrics.Levels[0].Sublevels), 16, 30), scaleBetween(garbageRatio, targetGarbageRatio,
 				1.5*targetGarbageRatio)),
 		removal: scaleBetween(countBuffers(metrics.Table.ObsoleteSize+blobs.ObsoleteSize), 8, 32),
 	}

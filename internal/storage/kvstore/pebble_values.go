@@ -89,6 +89,6 @@ func adaptLevelsToBlobFiles(settings *pebble.Options, names []string) {
 	}
 	if hasFile(blobExtension) && !hasFile(valuelog.Extension) {
 		settings.LBaseMaxBytes = min(4*settings.LBaseMaxBytes, maxBaseLevelBytes)
-		settings.Experimental.LevelMultiplier = 30
+		settings.Experimental.LevelMultiplier, settings.L0CompactionThreshold = 30, 20
 	}
 }

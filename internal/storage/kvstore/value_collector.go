@@ -53,7 +53,7 @@ type garbageLimits struct {
 func computeGarbageLimits(liveBytes, spareBytes, generationBytes int64) garbageLimits {
 	return garbageLimits{
 		keptBytes:  max(min(liveBytes, spareBytes)/3, int64(scarceGarbageRatio*float64(liveBytes))),
-		churnBytes: max(min(liveBytes/4, spareBytes/6), generationBytes),
+		churnBytes: max(min(liveBytes/2, spareBytes/6), generationBytes),
 	}
 }
 

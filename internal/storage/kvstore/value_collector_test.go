@@ -232,7 +232,7 @@ func TestCollectionFreesTheSpaceThatAFlushWaitsFor(t *testing.T) {
 func TestGarbageLimitsLeaveRoomForTheWritesDuringACollection(t *testing.T) {
 	const liveBytes, generationBytes = 500 << 30, 256 << 20
 	large := computeGarbageLimits(liveBytes, 1<<50, generationBytes)
-	require.Equal(t, garbageLimits{keptBytes: liveBytes / 3, churnBytes: liveBytes / 4}, large)
+	require.Equal(t, garbageLimits{keptBytes: liveBytes / 3, churnBytes: liveBytes / 2}, large)
 	for _, spareBytes := range []int64{liveBytes, liveBytes / 2, liveBytes / 5} {
 		limits := computeGarbageLimits(liveBytes, spareBytes, generationBytes)
 		require.LessOrEqual(t, limits.keptBytes+limits.churnBytes, spareBytes/2)
