@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -18,6 +19,9 @@ var (
 
 // ErrReplaced is the reason for Config.OnDiskRejected that casts no doubt on the data files.
 var ErrReplaced = errors.New("the incarnation was replaced")
+
+// ErrDemoted is the ErrReplaced of a voter that has become a read replica. It is no fault.
+var ErrDemoted = fmt.Errorf("the node was demoted, so %w", ErrReplaced)
 
 // ErrForked is the reason for Config.OnDiskRejected after which no data file may be reused. The node may have led alone
 // since its disk rolled back, and logged other entries under positions that the cluster's history also has.

@@ -296,6 +296,7 @@ func (c *diskCheck) learnMembership(membership metadata.Membership) {
 	if membership.Version <= c.membership.Version || membership.Departing == c.config.Name {
 		return
 	}
+	wasVoter := !c.readReplicas.Contains(c.self)
 	c.setMembership(c.retainDepartingMember(membership))
 	c.rejectIfSuperseded(membership.Version)
 	member := membership.FindMember(c.config.Name)
@@ -311,6 +312,8 @@ func (c *diskCheck) learnMembership(membership metadata.Membership) {
 			c.isVerified = true
 			c.announceRun()
 		}
+	case member.Incarnation != c.incarnation && member.Role == metadata.RoleReadReplica && wasVoter:
+		c.rejectDisk(ErrDemoted)
 	case member.Incarnation != c.incarnation:
 		c.rejectDisk(fmt.Errorf("%w: the disk has incarnation %d, and the cluster has %d", ErrReplaced, c.incarnation,
 			member.Incarnation))

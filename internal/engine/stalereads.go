@@ -15,6 +15,8 @@ const (
 	ageRetryDelay = 5 * time.Millisecond
 	// After ageTimeout, the read goes to the leader.
 	ageTimeout = 250 * time.Millisecond
+	// All peers are asked once in peerReviewInterval, so that a near one that has failed is found again.
+	peerReviewInterval = time.Second
 )
 
 // staleReads holds the STALE reads that are within their bound by this node's clock, until a second clock agrees.
@@ -30,6 +32,8 @@ type staleReads struct {
 	answeredAt host.Time
 	peer       api.NodeSet
 	roundTrip  time.Duration
+	// reviewedAt is the start of the latest round that asked all peers.
+	reviewedAt host.Time
 }
 
 type staleRead struct {
@@ -75,13 +79,17 @@ func (e *Engine) advanceStaleReads(now host.Time) (deadline host.Time) {
 	}
 	retryDelay := ageRetryDelay + 2*s.roundTrip
 	peers := s.peer & e.getPeers()
-	if now-s.waiting[0].arrivedAt >= retryDelay || peers == 0 {
+	asksAll := now-s.waiting[0].arrivedAt >= retryDelay || peers == 0 || now-s.reviewedAt >= peerReviewInterval
+	if asksAll {
 		peers = e.getPeers()
 	}
 	if now-s.rounds.startedAt >= retryDelay {
 		s.rounds.requireRound(s.rounds.startedAt)
 	}
 	isDue, deadline := s.rounds.takeRound(now, s.answeredAt, false)
+	if isDue && asksAll {
+		s.reviewedAt = now
+	}
 	if isDue {
 		query := replication.AgeQuery{SentAt: now, Applied: e.log.Applied.Index}
 		payload := query.Encode(e.view.Run)

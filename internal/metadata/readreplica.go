@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -78,6 +79,14 @@ func (s *State) beginDemotion(name string) error {
 		return fmt.Errorf("cannot demote node %q: %w", name, err)
 	}
 	return nil
+}
+
+// ListMembersWithDemoted returns Members, and then the node that is about to be a member again.
+func (s *State) ListMembersWithDemoted() []Member {
+	if s.Demoted == nil {
+		return s.Members
+	}
+	return append(slices.Clip(s.Members), *s.Demoted)
 }
 
 // finishDemotion adds Demoted, if there is one. No other member was added since its deletion, so its slot is free.

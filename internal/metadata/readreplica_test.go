@@ -44,6 +44,7 @@ func TestChangesOfRoleDoNotOverlap(t *testing.T) {
 	require.NoError(t, state.beginDemotion("a3"))
 	require.ErrorContains(t, state.beginPromotion("r1"), "still being demoted")
 	require.NoError(t, state.deleteMember(&MemberIncarnation{voter.ID, voter.Incarnation}))
+	require.Len(t, state.ListMembersWithDemoted(), len(state.Members)+1)
 	require.ErrorContains(t, state.addMember(&Member{Name: "r3", Group: "r", Role: RoleReadReplica}), "still being demoted")
 	require.ErrorContains(t, state.beginPromotion("a3"), "still being demoted")
 	require.NoError(t, state.confirmQuorum(&ConfirmQuorum{state.Epoch, state.PendingQuorumVersion}))

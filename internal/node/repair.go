@@ -96,6 +96,10 @@ func (n *node) repairFiles(cause error) error {
 	if err != nil {
 		return err
 	}
+	if errors.Is(cause, control.ErrDemoted) && len(plan.Lineage.Stamps) > 0 && !findings.IsStoreDamaged {
+		n.logger.Info("rejoining as a read replica, with the same log and store")
+		return nil
+	}
 	n.metrics.countEvent("disk_repaired")
 	if plan.StartsIncarnation {
 		n.metrics.countEvent("disk_set_aside")

@@ -42,6 +42,9 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 		WriteOutage:               leader.WriteOutage,
 		Warnings:                  listWarnings(state, &leader, awaited, unreachable),
 	}
+	if state.Demoted != nil {
+		status.Nodes = append(status.Nodes, describeMember(*state.Demoted))
+	}
 	status.Events, status.Log = c.listEvents(&leader)
 	if cause := c.explainUnknownState(state, unreachable, healths); leader.Epoch == 0 && cause != "" {
 		// Advice from a minority's outdated state could harm a healthy majority.
@@ -309,8 +312,12 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 		}
 	}
 	if state.Departing != "" {
-		warnings = append(warnings, fmt.Sprintf("The removal of %s is not complete: the other members may still need "+
-			"its vote.", state.Departing))
+		change := "removal"
+		if state.Demoted != nil {
+			change = "demotion"
+		}
+		warnings = append(warnings, fmt.Sprintf("The %s of %s is not complete: the other members may still need "+
+			"its vote.", change, state.Departing))
 	}
 	for _, loss := range state.Losses {
 		if loss.IsAcknowledged {

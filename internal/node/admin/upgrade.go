@@ -53,16 +53,17 @@ func (c *call) addReleases(status *api.ClusterStatus, state *metadata.State) {
 // getUpgradeStatus asks every member, because a finalization must not rest on an earlier handshake.
 func (c *call) getUpgradeStatus(struct{}) (api.UpgradeStatus, error) {
 	state, lastReleases := c.GetState(), c.GetReleases()
+	members := state.ListMembersWithDemoted()
 	status := api.UpgradeStatus{
-		ClusterVersion: state.GetClusterVersion(), Nodes: make([]api.NodeRelease, len(state.Members)),
+		ClusterVersion: state.GetClusterVersion(), Nodes: make([]api.NodeRelease, len(members)),
 		Routers: []api.RouterRelease{}, Blockers: []string{},
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, 2*probeTimeout)
 	defer cancel()
-	routers := make([][]api.RouterRelease, len(state.Members))
-	archivers := make([]api.Release, len(state.Members))
+	routers := make([][]api.RouterRelease, len(members))
+	archivers := make([]api.Release, len(members))
 	var probes sync.WaitGroup
-	for i, member := range state.Members {
+	for i, member := range members {
 		probes.Go(func() {
 			status.Nodes[i] = api.NodeRelease{Name: member.Name, Release: lastReleases[member.Name]}
 			if health, err := c.ProbeNode(ctx, &member); err == nil {

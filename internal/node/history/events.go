@@ -120,6 +120,9 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	}
 	getName := func(member metadata.Member) string { return member.Name }
 	for _, member := range listMissing(previous.Members, next.Members, getName) {
+		if member.Demoting {
+			continue
+		}
 		add(api.EventMembership, fmt.Sprint("left ", member.Name, " ", member.Incarnation), "%s has left the cluster",
 			member.Name)
 	}

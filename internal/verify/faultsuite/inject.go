@@ -117,7 +117,7 @@ func (r *Run) GetGroup(name string) (names []string) {
 func (r *Run) auditDisks(names []string) error {
 	for _, node := range r.options.Cluster.GetManifest().GetDataNodes() {
 		index := api.NodeID(r.codec.nodeIndexes[node.Name])
-		if node.PID != 0 || !slices.Contains(names, node.Name) || r.alteredNodes.Contains(index) {
+		if node.PID != 0 || node.Role != "data" || !slices.Contains(names, node.Name) || r.alteredNodes.Contains(index) {
 			continue
 		}
 		last, err := readLastPosition(datadir.GetLogPath(node.DataDirectory))

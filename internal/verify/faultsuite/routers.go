@@ -17,6 +17,12 @@ func (r *Run) listGateways() []historycheck.Node {
 	if r.options.Cluster == nil {
 		return gateways
 	}
+	// Like a router, a read replica serves clients and counts in nothing. So it takes a router's faults too.
+	for _, node := range r.options.Cluster.GetManifest().Nodes {
+		if node.Role == "read_replica" {
+			gateways = append(gateways, historycheck.Node{Name: node.Name, Address: node.ClientAddress})
+		}
+	}
 	for _, router := range r.options.Cluster.GetManifest().Routers {
 		gateways = append(gateways, historycheck.Node{Name: router.Name, Address: router.ClientAddress})
 	}

@@ -160,7 +160,7 @@ func Start(ctx context.Context, options Options) (r *Run, err error) {
 		if err != nil {
 			return nil, err
 		}
-		r.members = cluster.Nodes
+		r.members = slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node config.Node) bool { return node.ReadReplica })
 		r.initialPIDs = r.listDataNodePIDs()
 		r.tuning = cluster.Tuning
 		r.requestIDRetention = cluster.Tuning.RequestIDRetention.Duration

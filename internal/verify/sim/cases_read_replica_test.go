@@ -205,6 +205,19 @@ func TestReadReplicaServesItsReadsWithoutTheLongLink(t *testing.T) {
 			require.Less(t, s.now-startedAt, longLinkDelay)
 		}
 	}
+	// The root falls back to its distant source, and returns to its neighbor.
+	root, neighbor := "r1", "r2"
+	if s.getLeaderStatus().Replicas[3].Source == neighbor {
+		root, neighbor = neighbor, root
+	}
+	heal := s.isolateNodes(neighbor)
+	s.requireSuccess(s.startCall(root, stale))
+	heal()
+	s.runFor(2 * time.Second)
+	startedAt := s.now
+	s.requireSuccess(s.startCall(root, stale))
+	require.Less(t, s.now-startedAt, longLinkDelay)
+
 	s.isolateNodes("r1,r2")
 	s.runFor(2 * time.Second)
 	unproven := s.startCall("r1", stale)

@@ -130,14 +130,14 @@ func (o *oracle) checkReadReplicaRoles(state *metadata.State) {
 	}
 }
 
-// checkReadReplicaFrame checks that a read replica stores only a frame that some node has applied. The process of a
-// demoted voter may not know that its incarnation has ended.
+// checkReadReplicaFrame checks that a read replica stores only a frame that some node has applied, even if a rollback has
+// undone that since. The process of a demoted voter may not know that its incarnation has ended.
 func (o *oracle) checkReadReplicaFrame(n *node, frame *loggedFrame) {
 	if !n.isReadReplica() || !n.isRunning() || n.process.engineView.Incarnation != n.getMember().Incarnation {
 		return
 	}
 	o.countEvent("read_replica_stored_frame")
-	if frame.appliers == 0 {
+	if frame.appliers == 0 && !slices.Contains(o.revertedFrames, frame) {
 		o.fail(CheckerReadReplica, "the read replica %s stores frame %v, which no node has applied", n, frame.first)
 	}
 }

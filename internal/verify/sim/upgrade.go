@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -102,7 +103,13 @@ func (f *faultInjector) runUpgrade(revertibleCount int) {
 	}
 	members := f.listMembers(matchAnyNode)
 	later := f.config.getLaterRelease()
-	pending := f.listMembers(func(n *node) bool { return !n.isRunning() || n.process.release != later })
+	var pending []*node
+	for _, n := range f.nodes {
+		isChecked := slices.ContainsFunc(f.state.ListMembersWithDemoted(), func(m metadata.Member) bool { return m.Name == n.name })
+		if isChecked && (!n.isRunning() || n.process.release != later) {
+			pending = append(pending, n)
+		}
+	}
 	switch {
 	case revertibleCount > 0:
 		target := drawElement(random, members...)
