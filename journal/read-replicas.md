@@ -78,3 +78,11 @@ The third row is probably limited by the generators' core. The voters' load stay
 ## What the simulator found
 
 Two of the first 2,900 seeds failed, both in a change of role: [F474](bugs/f474-demoted-node-takes-relayed-frame.md) and [F475](bugs/f475-promoted-node-awaits-unusable-pins.md).
+Five of the next 5,000 failed, and one more in another run:
+
+| Seeds | Cause |
+|---|---|
+| 300,002,604 and 300,002,988 | [F476](bugs/f476-finalization-overlooks-demoted-node.md) |
+| 300,000,167 and 300,002,741 | The workload of documents left a version in an unconditional operation, which the oracle then expected in a list of lost writes |
+| 300,000,861 | The oracle. The source had applied the frame, but a rollback of its disk had erased that from the oracle's record |
+| 200,002,359 | The oracle. One of two data nodes committed a write alone, a read replica applied it, and that disk rolled back, which the guarantees exclude. The read replica served the write before any failover had dropped it. The oracle now permits that until the node has a history without the write |

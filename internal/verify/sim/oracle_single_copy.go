@@ -41,7 +41,7 @@ func (o *oracle) revertDestroyedFrames(n *node) {
 		o.countEvent("applied_frame_destroyed")
 		o.tracef("oracle: the applied frame %v had one copy", frame.first)
 		delete(o.appliedFrames, firstIndex)
-		o.divergedNodes |= frame.appliers.Without(n.index)
+		o.recordDivergence(frame, frame.appliers.Without(n.index))
 		frame.appliers = 0
 		o.revertedFrames = append(o.revertedFrames, frame)
 		for _, write := range frame.writes {
@@ -53,6 +53,16 @@ func (o *oracle) revertDestroyedFrames(n *node) {
 			}
 		}
 		o.rebuildAppliedVersions()
+	}
+}
+
+// recordDivergence records that the stores of nodes have frame, which the cluster has lost.
+func (o *oracle) recordDivergence(frame *loggedFrame, nodes api.NodeSet) {
+	o.divergedNodes |= nodes
+	for _, write := range frame.writes {
+		if write != nil {
+			write.divergedAppliers |= nodes
+		}
 	}
 }
 
@@ -92,8 +102,11 @@ func (o *oracle) restoreRevertedFrames(n *node, applied api.Position) {
 }
 
 // mayHaveReached reports whether the write, which is lost, was in the state of c's leader, or was applied when c began.
+// A node outside the log grants keeps it until its engine has a history without it.
 func (w *loggedWrite) mayHaveReached(c *call) bool {
-	return w.version.Epoch == c.servedEpoch || c.invokedAt < w.revertedAt
+	isInOwnStore := w.divergedAppliers.Contains(c.process.node.index) && len(c.process.engineStates) > 0 &&
+		c.process.listEngineStates(c.invokedAt)[0].state.History.Contains(w.version)
+	return w.version.Epoch == c.servedEpoch || c.invokedAt < w.revertedAt || isInOwnStore
 }
 
 func (o *oracle) rebuildAppliedVersions() {
