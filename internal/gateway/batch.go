@@ -20,7 +20,11 @@ const (
 
 // getBatchInterval counts a batch as in flight until a reply says that it is sequenced.
 func (g *Gateway) getBatchInterval() time.Duration {
-	return pacing.GetInterval(g.options.BatchInterval, len(g.stream.inFlight), g.stream.unsequenced.Len())
+	interval := pacing.GetInterval(g.options.BatchInterval, len(g.stream.inFlight), g.stream.unsequenced.Len())
+	if g.credits != nil {
+		return max(interval, g.credits.BatchInterval)
+	}
+	return interval
 }
 
 // GetNextBatchTime returns the time at which the next batch is due. It may be in the past.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/flow/pacing"
 )
 
@@ -33,6 +34,20 @@ func TestBatchesAreImmediateWhenIdleAndPacedUnderLoad(t *testing.T) {
 	f.host.Time = deadline
 	require.Len(t, f.receiveRequests(), 3)
 	require.Len(t, f.batchSizes, pacing.MinRequestCount+1)
+}
+
+func TestLeadersBatchIntervalAppliesToASingleCall(t *testing.T) {
+	const interval = 5 * time.Millisecond
+	f := newFixture(t, Config{})
+	f.submitPuts(1, 1)
+	first := f.receiveRequests()
+	f.reply.Credits = &overload.Credits{ServiceTime: overload.MaxServiceTime, BatchInterval: interval}
+	f.answerRequests(first, nil)
+	f.submitPuts(1, 1)
+	require.Empty(t, f.receiveRequests())
+	require.Equal(t, f.host.Time+interval, f.gateway.Advance())
+	f.host.Time += interval
+	require.Len(t, f.receiveRequests(), 1)
 }
 
 func TestPacedCallsLeaveAtOnceAndTakeTheQueuedOnes(t *testing.T) {

@@ -12,9 +12,7 @@ import (
 
 // A reply batch's credits are encoded as follows.
 //
-//	credits = present [ service_microseconds reserved new_user_rate user_count ( user spare_rate )... ]
-//
-// The reserved field is written as 0. A leader of release 0.4.0 sends a batch interval there, which the decoder skips.
+//	credits = present [ service_microseconds new_user_rate user_count ( user spare_rate )... ]
 const minUserCreditBytes = 2
 
 // estimateCreditsSize includes ReplyBatch.Settled.
@@ -34,7 +32,7 @@ func appendCredits(buffer []byte, credits *overload.Credits) []byte {
 		return buffer
 	}
 	buffer = wire.AppendUint(buffer, uint64(credits.ServiceTime.Microseconds()))
-	buffer = wire.AppendUint(buffer, 0)
+	buffer = wire.AppendUint(buffer, uint64(credits.BatchInterval.Microseconds()))
 	buffer = wire.AppendUint(wire.AppendUint(buffer, credits.NewUserRate), uint64(len(credits.Users)))
 	for _, credit := range credits.Users {
 		buffer = wire.AppendUint(wire.AppendBytes(buffer, credit.User), credit.SpareRate)
@@ -47,9 +45,8 @@ func readCredits(reader *wire.Reader) *overload.Credits {
 		return nil
 	}
 	readAmount := func() uint64 { return min(reader.Uint(), math.MaxUint32) }
-	credits := &overload.Credits{ServiceTime: time.Duration(readAmount()) * time.Microsecond}
-	reader.Uint() // The reserved field.
-	credits.NewUserRate = readAmount()
+	readDuration := func() time.Duration { return time.Duration(readAmount()) * time.Microsecond }
+	credits := &overload.Credits{ServiceTime: readDuration(), BatchInterval: readDuration(), NewUserRate: readAmount()}
 	for range reader.Count(minUserCreditBytes) {
 		credits.Users = append(credits.Users, overload.UserCredit{User: string(reader.Bytes()), SpareRate: readAmount()})
 	}

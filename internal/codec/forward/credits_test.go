@@ -12,7 +12,7 @@ import (
 func TestReplyCarriesCreditsAndRejectsTheirTruncation(t *testing.T) {
 	users := []overload.UserCredit{{User: "", SpareRate: 1}, {User: "app", SpareRate: 20_000}}
 	expected := &overload.Credits{
-		ServiceTime: 25 * time.Millisecond, Users: users, NewUserRate: 7,
+		ServiceTime: 25 * time.Millisecond, Users: users, NewUserRate: 7, BatchInterval: time.Millisecond,
 	}
 	payload := EncodeReplies(&ReplyBatch{Sequence: 1, Sequenced: 9, Settled: 8, Credits: expected})
 	decoded, err := DecodeReplies(payload)

@@ -24,6 +24,16 @@ const (
 	maxLoopDelay, maxLoopPressure = MaxServiceTime / 4, 0.5
 	// A user is active on a stream for activeIssueCount computations after its last request.
 	activeIssueCount = 40
+	// Hundreds of routers send nearly one batch for each request, and a batch and its reply cost the leader about as much as
+	// ten writes. So under pressure, larger batches come before a shorter service time: each of a user's busy streams beyond
+	// unpacedStreamCount adds up to intervalPerStream to Credits.BatchInterval, in full from fullPacingPressure on.
+	// See journal/batching-rule.md.
+	unpacedStreamCount = 16
+	intervalPerStream  = 100 * time.Microsecond
+	maxBatchInterval   = 20 * time.Millisecond
+	fullPacingPressure = 0.1
+	// Pacing removes its own cause, so it ends slowly: it halves in about 1.7 s.
+	pacingDecay = 0.99
 )
 
 // Credits is what the leader allows one gateway. Each user may have in flight what the cluster serves in ServiceTime,
@@ -35,6 +45,8 @@ type Credits struct {
 	Users []UserCredit
 	// NewUserRate is the spare rate of a user who is not in Users.
 	NewUserRate uint64
+	// BatchInterval is the minimum time between the gateway's batches. It is 0 while the leader has had no pressure.
+	BatchInterval time.Duration
 }
 
 // UserCredit is one user's part of Credits.
@@ -99,6 +111,8 @@ type Issuer struct {
 	// minLoopDelay is the lowest since the last computation, so a queue that empties is no pressure.
 	minLoopDelay time.Duration
 	pressure     float64
+	// pacingShare is the part of intervalPerStream that applies.
+	pacingShare float64
 }
 
 // ObserveLoopDelay follows each pass of the sequencer. delay is the age of the oldest request for which it had no time.
@@ -123,10 +137,16 @@ func (i *Issuer) IssueCredits(now host.Time, debt float64, recipients iter.Seq[*
 	i.minLoopDelay = math.MaxInt64
 	serviceTime := time.Duration(float64(MaxServiceTime) * math.Exp2(-halvingCount*i.pressure))
 
-	streamCounts := map[string]uint64{}
+	i.pacingShare = max(i.pacingShare*pacingDecay, min(i.pressure/fullPacingPressure, 1))
+
+	// A busy stream has had a request since the last computation.
+	streamCounts, busyCounts := map[string]uint64{}, map[string]int{}
 	for r := range recipients {
 		r.users = slices.DeleteFunc(r.users, func(u activeUser) bool { return u.idleCount >= activeIssueCount })
 		for index := range r.users {
+			if r.users[index].idleCount == 0 {
+				busyCounts[r.users[index].name]++
+			}
 			r.users[index].idleCount++
 			streamCounts[r.users[index].name]++
 		}
@@ -134,8 +154,21 @@ func (i *Issuer) IssueCredits(now host.Time, debt float64, recipients iter.Seq[*
 	userCount := uint64(len(streamCounts))
 	for r := range recipients {
 		r.unsent = &Credits{ServiceTime: serviceTime, NewUserRate: i.SpareRate / (userCount + 1)}
+		r.unsent.BatchInterval = time.Duration(i.pacingShare * float64(r.computeBatchInterval(busyCounts)))
 		for _, u := range r.users {
 			r.unsent.Users = append(r.unsent.Users, UserCredit{u.name, i.SpareRate / userCount / streamCounts[u.name]})
 		}
 	}
+}
+
+// computeBatchInterval follows the stream's user with the fewest busy streams, so that no user slows another.
+func (r *Recipient) computeBatchInterval(busyCounts map[string]int) time.Duration {
+	if len(r.users) == 0 {
+		return 0
+	}
+	busyCount := math.MaxInt
+	for _, u := range r.users {
+		busyCount = min(busyCount, busyCounts[u.name])
+	}
+	return min(time.Duration(max(busyCount-unpacedStreamCount, 0))*intervalPerStream, maxBatchInterval)
 }
