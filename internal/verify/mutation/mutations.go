@@ -14,6 +14,13 @@ func forceCondition(name, file, condition string) mutation {
 }
 
 var mutations = []mutation{
+	// Routers' sessions.
+	disableCondition("token_is_verified", "metadata/auth/token.go", "!hmac.Equal(token, IssueToken(state, identity, password))"),
+	{"unknown_session_is_denied", "frontend/linkserver/sessions.go", `request.Author = "", auth.DeniedCredential, nil`, `request.Author = "", 0, nil`},
+	disableCondition("mirrored_write_has_known_user", "frontend/linkserver/sessions.go", "!isKnown && l.isShared"),
+	disableCondition("report_is_of_awaited_router", "frontend/linkserver/sessions.go", "reporter.Router != l.router"),
+	forceCondition("catalog_has_only_readable_tables", "frontend/linkserver/catalog.go", "readsAll || s.readable[table.Name]"),
+	{"denied_report_rows_are_omitted", "gateway/report.go", "g.findRetained(r.epoch).recordOmission(r.lastIndex)", ""},
 	// Lists of lost writes.
 	{"receipt_awaits_gateway_record", "engine/recipients.go", "r != nil && r.isRecorded {", "r != nil {"},
 	forceCondition("unsafe_gateway_stays_recorded", "engine/recipients.go", "r.lastIndex <= safeIndex"),

@@ -25,7 +25,7 @@ const quickSeedCount = 100
 
 // testedPackages have the directed tests of the protocol. They are under internal/, and the slowest is last.
 var testedPackages = []string{
-	"metadata", "gateway", "node/repair", "engine", "engine/commit", "engine/merge", "engine/replication",
+	"metadata", "metadata/auth", "gateway", "frontend/linkserver", "node/repair", "engine", "engine/commit", "engine/merge", "engine/replication",
 	"engine/txn", "control", "verify/sim",
 }
 
