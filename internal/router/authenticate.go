@@ -70,7 +70,7 @@ func (r *Router) openLoginInTurn(ctx context.Context, given credentials) (*login
 		return l, nil
 	}
 	// The node continues with a login whose clients have gone, so that keeps its slot.
-	ctx, cancel = context.WithTimeout(r.ctx, dialTimeout+verifyTimeout)
+	ctx, cancel = context.WithTimeout(r.ctx, requestTimeout)
 	defer cancel()
 	return r.openLogin(ctx, given)
 }
