@@ -16,7 +16,7 @@ All times here are from a machine that was shared with other work, on the cores 
 |---|---|
 | Decode into maps and encode again | Not built. It loses the order of members and the spelling of numbers, which the interface promises to keep |
 | Splice the text for each operation, as `sjson` does | Not built. It costs the document's size for each operation, so 1,000 operations on 1 MiB copy 1 GB |
-| Parse the whole document into a tree | Not built for patches. It allocates for every value, although a usual patch touches one. Equality uses it, on the two values that it compares |
+| Parse the whole document into a tree | Not built for patches. It allocates for every value, although a usual patch touches one. Equality first used it for both values, so 64 conditions on an array of 1 MiB would have built 64 trees. It now parses only the operand |
 | **Split only the containers on a patch's paths** | Chosen. Everything else stays a slice of the old text. Validating and patching 937 bytes takes 8.8 µs and 12 allocations, and 938 KB takes 7 ms and also 12 |
 
 `jsontext` decides what is valid, because it rejects duplicate names, invalid UTF-8 and unpaired surrogates. The scanner that follows it trusts its input, and is fuzzed against `encoding/json`.

@@ -24,17 +24,17 @@ func Compare(a, b Value) int {
 	}
 }
 
-// IsEqual reports whether a and b are equal as RFC 6902 defines it, which ignores the order of members. It reads each once.
-func IsEqual(a, b Value) bool {
-	if a.GetKind() < KindArray || a.GetKind() != b.GetKind() {
-		return Compare(a, b) == 0
+// IsEqual reports whether field and operand are equal as RFC 6902 defines it, which ignores the order of members. It
+// allocates only for operand, and stops at the first difference, so a large field costs nothing against a small operand.
+func IsEqual(field, operand Value) bool {
+	if field.GetKind() < KindArray || field.GetKind() != operand.GetKind() {
+		return Compare(field, operand) == 0
 	}
-	left, _ := parseTree(a, 0)
-	right, _ := parseTree(b, 0)
-	return left.isEqual(&right)
+	expected, _ := parseTree(operand, 0)
+	return expected.matchText(field, 0) >= 0
 }
 
-// tree is a completely parsed value.
+// tree is a completely parsed value. The members of an object are in the order of their names.
 type tree struct {
 	name     []byte
 	text     Value
@@ -50,9 +50,7 @@ func parseTree(text []byte, start int) (parsed tree, end int) {
 	for end = start + 1; ; {
 		name, childStart := findChild(text, end, text[start] == '{')
 		if childStart < 0 {
-			end = skipSpace(text, end) + 1
-			parsed.text = text[start:end:end]
-			return parsed, end
+			break
 		}
 		var child tree
 		child, end = parseTree(text, childStart)
@@ -61,24 +59,45 @@ func parseTree(text []byte, start int) (parsed tree, end int) {
 		}
 		parsed.children = append(parsed.children, child)
 	}
+	if text[start] == '{' {
+		slices.SortFunc(parsed.children, func(a, b tree) int { return bytes.Compare(a.name, b.name) })
+	}
+	end = skipSpace(text, end) + 1
+	parsed.text = text[start:end:end]
+	return parsed, end
 }
 
-// isEqual sorts the members of both trees.
-func (t *tree) isEqual(other *tree) bool {
-	if Compare(t.text, other.text) != 0 || len(t.children) != len(other.children) {
-		return false
+// matchText returns the offset after the value that begins at start, or -1 if that differs from t.
+func (t *tree) matchText(text []byte, start int) (end int) {
+	kind := t.text.GetKind()
+	if Value(text[start:]).GetKind() != kind {
+		return -1
 	}
-	if t.text.GetKind() == KindObject {
-		compareNames := func(a, b tree) int { return bytes.Compare(a.name, b.name) }
-		slices.SortFunc(t.children, compareNames)
-		slices.SortFunc(other.children, compareNames)
+	if kind < KindArray {
+		if end = skipValue(text, start); Compare(text[start:end], t.text) != 0 {
+			return -1
+		}
+		return end
 	}
-	for i := range t.children {
-		if !bytes.Equal(t.children[i].name, other.children[i].name) || !t.children[i].isEqual(&other.children[i]) {
-			return false
+	end = start + 1
+	for offset := range t.children {
+		name, childStart := findChild(text, end, kind == KindObject)
+		isFound := childStart >= 0
+		if name != nil { // No name is repeated, so each one takes another child.
+			offset, isFound = slices.BinarySearchFunc(t.children, name.DecodeString(),
+				func(child tree, name []byte) int { return bytes.Compare(child.name, name) })
+		}
+		if !isFound {
+			return -1
+		}
+		if end = t.children[offset].matchText(text, childStart); end < 0 {
+			return -1
 		}
 	}
-	return true
+	if _, childStart := findChild(text, end, kind == KindObject); childStart >= 0 {
+		return -1
+	}
+	return skipSpace(text, end) + 1
 }
 
 // ParseOperand is Parse for a value that a client compares with fields. It also rejects a number beyond MaxExponent, so

@@ -11,8 +11,12 @@ import (
 // original text. So 1,000 operations on a large document cost about as much as one, which splicing the text for each
 // operation would not achieve.
 
-// maxLinearSearches of an object take about as long as indexing its members.
-const maxLinearSearches = 8
+const (
+	// maxLinearSearches of an object take about as long as indexing its members.
+	maxLinearSearches = 8
+	// nodeWork accounts for allocating one node, and for writing it out.
+	nodeWork = 16
+)
 
 // node is a value in a document that is being edited.
 type node struct {
@@ -88,6 +92,9 @@ func (e *editor) split(n *node) (*replacement, error) {
 		container.children = append(container.children, child)
 	}
 	n.replacement = container
+	if err := e.work.Spend(nodeWork * len(container.children)); err != nil {
+		return nil, err
+	}
 	return container, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -135,7 +136,7 @@ func TestManyOperationsReadALargeDocumentOnce(t *testing.T) {
 	} {
 		actual, work := applyText(t, text, patch)
 		assert.Contains(t, actual, `"k999":1,`)
-		assert.Less(t, work.Spent, 4*len(text))
+		assert.Less(t, work.Spent, 5*len(text))
 	}
 }
 
@@ -252,6 +253,25 @@ func TestJSONPatchAgreesWithAModel(t *testing.T) {
 			tree, operations = next, extended
 		}
 	})
+}
+
+func TestEqualityAgreesWithAModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tree := drawTree(t, 2)
+		other, _, isChanged := updateModel(tree, rapid.SliceOfN(tokenGenerator, 0, 2).Draw(t, "path"),
+			rapid.SampledFrom([]string{"add", "remove", "replace"}).Draw(t, "op"), drawTree(t, 1))
+		if !isChanged {
+			other = tree
+		}
+		a, b := mustParse(t, formatTree(t, tree)), mustParse(t, formatTree(t, other))
+		require.Equal(t, reflect.DeepEqual(tree, other), IsEqual(a, b))
+		require.Equal(t, reflect.DeepEqual(tree, other), IsEqual(b, a))
+	})
+}
+
+func TestLargeFieldIsNotParsedForASmallOperand(t *testing.T) {
+	field := Value("[" + strings.Repeat("0,", 500_000) + "0]")
+	assert.LessOrEqual(t, testing.AllocsPerRun(1, func() { IsEqual(field, Value("[0]")) }), 2.0)
 }
 
 func TestMergePatchAgreesWithAModel(t *testing.T) {

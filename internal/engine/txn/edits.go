@@ -70,7 +70,8 @@ type reservation struct {
 	// blockerCount reservations have this one among their waiters.
 	blockerCount int
 	waiters      []*reservation
-	hasJob       bool
+	// isRunning says that a worker computes the edits. It keeps its job, even if the request is abandoned.
+	hasJob, isRunning bool
 }
 
 // speculator runs stage 1. It is safe for concurrent use.
@@ -216,12 +217,19 @@ func (s *Sequencer) startEditJob(r *prefetchedRequest) {
 			rows.overlaid[i] = value
 		}
 	}
-	codec := s.codec
+	codec, own := s.codec, r.reservation
+	own.isRunning = true
 	r.batch.workerWaitCount++
 	host.RunChecked(s.host, host.QueueRead, "read a document", func() error {
 		r.transaction.ComputeEdits(codec, rows, evaluate.MaxWork)
 		return cmp.Or(rows.err, readOwners(rows.store, storedvalue.ReadOptions{Spilled: rows.isSpilled}, r))
-	}, r.leaveJob)
+	}, func() {
+		own.isRunning = false
+		if own.request == nil {
+			own.releaseJob()
+		}
+		r.leaveJob()
+	})
 }
 
 func (set *reservations) getReservation(r *prefetchedRequest) *reservation {
@@ -297,9 +305,16 @@ func (r *prefetchedRequest) releaseReservation() {
 			waiter.wake()
 		}
 	}
-	if own.hasJob {
-		set.jobCount--
+	own.releaseJob()
+}
+
+func (r *reservation) releaseJob() {
+	if !r.hasJob || r.isRunning {
+		return
 	}
+	set := r.set
+	r.hasJob = false
+	set.jobCount--
 	for set.jobCount < maxEditJobs && set.awaitingJob.Len() > 0 {
 		if next := set.awaitingJob.PopFront(); next.request != nil && set.takeJob(next) {
 			next.wake()

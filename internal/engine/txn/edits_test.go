@@ -119,6 +119,7 @@ func TestAbandonedPatchReleasesItsReservation(t *testing.T) {
 	batches := f.admitWrites(patch, patch, patch)
 	batches[0].Abandon()
 	batches[1].Abandon()
+	assert.Equal(t, 1, f.sequencer.reservations.jobCount, "the worker is still running")
 	f.finishWrites()
 	f.requireSuccesses(1)
 	assert.Equal(t, `{"n":1`, f.readPrefix("k"))
