@@ -73,6 +73,8 @@ Compression is 60% of what remains. Two ways to remove it were not built:
 - Logging a hot row uncompressed would triple its bytes on every link and disk, and leave it uncompressed at rest.
 - Speculating on the previous speculation's result would be safe, since only bytes are compared. But it guesses right only while one goroutine prepares all of the row's patches, and there is one for each router.
 
+A write without these features takes one more branch. `BenchmarkLeaderLoop` at 90,000 writes/s on 2 cores had 10.4, 10.8 and 12.5 µs of the loop for each write before the change, and 9.8, 9.5 and 10.9 after it, with 8 allocations in both.
+
 ## Dictionaries
 
 The gateway's encoder reads the clock, to give other gateways a second to learn a new dictionary. The leader first kept the old row's dictionary, which needs no clock, but a row from before the first dictionary then never got one.

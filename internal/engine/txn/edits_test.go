@@ -199,6 +199,29 @@ func TestNowIsTheTimeOfSequencing(t *testing.T) {
 	assert.Equal(t, api.ConflictField, f.commitBatch(batch).Error.Conflict.Reason)
 }
 
+func TestPatchKeepsTheTTLUnlessItNamesOne(t *testing.T) {
+	f, put, patch := newDocumentFixture(t), newDocumentPut("k", 0, 0), newPatch("k", incrementPatch)
+	put.TTLSeconds = 10
+	f.write(put)
+	f.sequencer.UnixMillis = 1000
+	for _, example := range [][2]int64{{0, 10_000}, {5, 6000}} {
+		patch.TTLSeconds = uint32(example[0])
+		f.write(patch)
+		assert.Equal(t, example[1], f.entries[len(f.entries)-1].Writes[0].ExpiresAt)
+	}
+}
+
+func TestWaitingPatchIgnoresAWriteThatAbortsMeanwhile(t *testing.T) {
+	f := newDocumentFixture(t)
+	f.write(newDocumentPut("k", 0, 100<<10))
+	f.applyAll()
+	f.admitWrites([]api.Operation{newDocumentPut("k", 100, 100<<10)}, []api.Operation{newPatch("k", incrementPatch)})
+	f.host.Time += time.Minute
+	f.tracker.Advance(f.host.Time)
+	f.finishWrites()
+	assert.Equal(t, `{"n":1`, f.readPrefix("k"))
+}
+
 func TestPatchNeedsClusterVersion5(t *testing.T) {
 	assert.ErrorContains(t, newFixture(t).write(newPatch("k", `{}`)).Error, "quorate upgrade finalize")
 }

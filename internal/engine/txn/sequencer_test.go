@@ -36,7 +36,9 @@ func newFixture(t testing.TB) *fixture {
 	opened, err := kvstore.NewMemoryDisk().Open()
 	require.NoError(t, err)
 	f := &fixture{t: t, host: hosttest.New(), store: opened, grants: &commit.Grants{StampedIndex: math.MaxUint64}}
-	f.tracker = commit.NewTracker(f.host, f.grants, &f.durable, &f.durable, nil)
+	f.tracker = commit.NewTracker(f.host, f.grants, &f.durable, &f.durable, func([]uint64) uint64 {
+		return f.Append(&logentry.Entry{Kind: logentry.KindNoop})
+	})
 	f.tracker.Nodes = api.NodeSet(0).With(0)
 	f.sequencer = NewSequencer(f.host, opened, nil, f, f.tracker,
 		monitor.New(monitor.Options{}, f.host.Time, replicastate.NewTracker(f.host.Time, 1)), 1<<20)

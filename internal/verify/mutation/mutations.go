@@ -424,6 +424,18 @@ var mutations = []mutation{
 	forceCondition("fenced_query_rereads_index", "engine/storeread/query.go", "!isFenced"),
 	{"pending_loss_rebuilds_indexes", "metadata/epoch.go", "s.rebuildIndexes()", ""},
 
+	// Documents.
+	forceCondition("edit_follows_its_row", "engine/txn/evaluate/documents.go", "bytes.Equal(e.input, row.Data)"),
+	{"edit_follows_overlay", "engine/txn/edits.go", "	if !isFound {\n		value = key.Value", "	if true || !isFound {\n		value = key.Value"},
+	{"edit_check_keeps_stored_row", "engine/txn/edits.go", "value.Version != key.Value.Version)", "value.Version != key.Value.Version)\nkey.Value = value"},
+	disableCondition("write_awaits_reservation", "engine/txn/edits.go", "set.waitForWrittenKeys(r)"),
+	{"abandoned_write_ends_reservation", "engine/txn/queue.go", "r.releaseReservation()", ""},
+	disableCondition("now_is_time_of_sequencing", "engine/txn/evaluate/documents.go", "!condition.field.Matches(condition.comparison, environment.UnixMillis)"),
+	{"patch_keeps_ttl", "engine/txn/evaluate/operations.go", "edit.output, current.ExpiresAt", "edit.output, 0"},
+	disableCondition("patched_rows_fit_a_frame", "engine/txn/evaluate/documents.go", "totalBytes > api.MaxTransactionBytes"),
+	{"patch_needs_version_5", "gateway/batch.go", "CheckClusterVersion(g.view.State.GetClusterVersion())", "CheckClusterVersion(api.ClusterVersion5)"},
+	{"lost_patch_has_unknown_result", "node/lostwrites/plan.go", "if use.isPatched ||", "if"},
+
 	// Membership.
 	{"deleted_node_keeps_membership", "control/raftlog.go", "g.isDeleted = true", ""},
 	{"deleted_node_campaigns", "control/raftgroup.go", "g.applyEntries(m.GetEntries()))", "g.applyEntries(m.GetEntries()))\nif g.isDeleted { return }"},
