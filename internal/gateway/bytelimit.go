@@ -9,6 +9,18 @@ import (
 // The size of a read's reply is unknown when the read is sent. So each read reserves a byte limit in the
 // windows, and is deferred, not answered, if its reply is larger. See journal/large-inputs.md.
 
+// A deferred query has read its rows in vain, and an HTTP request has no session to learn from. So its first attempt
+// expects queryRowBytes for each row, up to maxQueryFactor times the usual byte limit.
+const queryRowBytes, maxQueryFactor = 2 << 10, 4
+
+func (g *Gateway) getFirstByteLimit(request *api.Request) int {
+	byteLimit := g.options.MinReplyByteLimit
+	if request.Kind == api.KindQuery {
+		return min(max(request.Limit*queryRowBytes, byteLimit), maxQueryFactor*byteLimit)
+	}
+	return byteLimit
+}
+
 func (c *Call) isRead() bool { return c.Request.Kind.IsRead() }
 
 func (c *Call) getReplyEstimate() *int {

@@ -266,7 +266,7 @@ func (g *Gateway) Submit(call *Call) {
 	call.Request.CancelsID = false
 	call.progress = progress{
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
-		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(),
+		minByteLimit: g.getFirstByteLimit(&call.Request), queuedAt: g.host.Now(),
 	}
 	g.stampContact(call)
 	g.hasPacedCall = g.hasPacedCall || call.IsPaced

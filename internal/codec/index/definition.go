@@ -62,8 +62,30 @@ func (d *Definition) parseFields(fields []string) error {
 // AppendEntries appends the distinct entries of the row with rowKey and value, in the order of their keys. If the index
 // rejects the row, it appends none, and the error quotes nothing of the row.
 func (d *Definition) AppendEntries(entries []Entry, rowKey []byte, value document.Value) ([]Entry, error) {
+	return d.AppendFieldEntries(entries, rowKey, d.LookupFields(&Row{value: value}))
+}
+
+// Fields holds the text of each field of one index in one row, with the whole array of a field with *. The entries of a row
+// follow from its key and its Fields.
+type Fields [api.MaxIndexFields]document.Value
+
+// IsEqual reports whether the texts are equal.
+func (f *Fields) IsEqual(other *Fields) bool {
+	return slices.EqualFunc(f[:], other[:], func(left, right document.Value) bool { return bytes.Equal(left, right) })
+}
+
+// LookupFields returns the fields of row. If that has members, they must include those that d uses.
+func (d *Definition) LookupFields(row *Row) (fields Fields) {
+	for i, pointer := range d.pointers {
+		fields[i] = row.lookupField(pointer)
+	}
+	return fields
+}
+
+// AppendFieldEntries is AppendEntries for a result of LookupFields.
+func (d *Definition) AppendFieldEntries(entries []Entry, rowKey []byte, fields Fields) ([]Entry, error) {
 	start := len(entries)
-	entries, err := d.appendUnsorted(entries, rowKey, value)
+	entries, err := d.appendUnsorted(entries, rowKey, fields[:len(d.pointers)])
 	if err != nil {
 		return entries[:start], fmt.Errorf("index %q rejects the value: %w", d.Name, err)
 	}
@@ -72,12 +94,7 @@ func (d *Definition) AppendEntries(entries []Entry, rowKey []byte, value documen
 	return entries[:start+len(distinct)], nil
 }
 
-func (d *Definition) appendUnsorted(entries []Entry, rowKey []byte, value document.Value) ([]Entry, error) {
-	var fieldArray [api.MaxIndexFields]document.Value
-	fields := fieldArray[:len(d.pointers)]
-	for i, pointer := range d.pointers {
-		fields[i], _ = value.Lookup(pointer)
-	}
+func (d *Definition) appendUnsorted(entries []Entry, rowKey []byte, fields []document.Value) ([]Entry, error) {
 	if d.arrayField < 0 {
 		entry, err := d.encodeEntry(rowKey, fields)
 		return append(entries, entry), err

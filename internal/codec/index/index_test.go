@@ -185,3 +185,17 @@ func TestProgressRoundTrip(t *testing.T) {
 	require.Equal(t, progress, DecodeProgress(progress.Encode()))
 	require.Equal(t, Progress{}, DecodeProgress(nil))
 }
+
+func TestRowHasTheFieldsOfAPlainLookup(t *testing.T) {
+	definitions := []*Definition{newDefinition(false, "/b/c", "/0"), newDefinition(false, "", "/a/*", "/b"), newDefinition(false, "")}
+	var names []string
+	for _, d := range definitions {
+		names = d.AppendMemberNames(names)
+	}
+	for _, text := range []string{`{}`, `[1]`, `"b"`, `{"x":{"a":1},"\u0062":{"c":2},"a":[3],"0":4,"y":5}`, `{ "b" : null }`} {
+		for _, d := range definitions {
+			row := NewRow(document.Value(text), names, nil)
+			require.Equal(t, d.LookupFields(&Row{value: document.Value(text)}), d.LookupFields(&row), text)
+		}
+	}
+}

@@ -22,7 +22,7 @@ func (c *catalog) addIndexes(previous *catalog) {
 				parent.indexes = &evaluate.IndexSet{DictionaryCount: len(parent.Dictionaries)}
 				c.indexSets[parent.ID] = parent.indexes
 			}
-			parent.indexes.Definitions = append(parent.indexes.Definitions, index.NewDefinition(definition))
+			parent.indexes.AddDefinition(index.NewDefinition(definition))
 		}
 	}
 	isSame := func(left, right *index.Definition) bool { return left.Table == right.Table }

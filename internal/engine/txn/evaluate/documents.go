@@ -215,7 +215,7 @@ func (e *edit) applyOperation(codec editCodec, operation *api.Operation, work *d
 	}
 	oldDocument, oldText, err := e.parseInput(codec)
 	if operation.Kind == api.OpPut && changesIndexes { // Its rejection precedes its conditions.
-		if err := e.computeChanges(operation.Key, oldDocument, newDocument, work); err != nil || e.rejection != nil {
+		if err := e.computeChanges(operation, oldDocument, newDocument, work); err != nil || e.rejection != nil {
 			return err
 		}
 		changesIndexes = false
@@ -234,7 +234,7 @@ func (e *edit) applyOperation(codec editCodec, operation *api.Operation, work *d
 		}
 	}
 	if changesIndexes {
-		return e.computeChanges(operation.Key, oldDocument, newDocument, work)
+		return e.computeChanges(operation, oldDocument, newDocument, work)
 	}
 	return nil
 }

@@ -25,6 +25,12 @@ type IndexSet struct {
 	Definitions []*index.Definition
 	// DictionaryCount is the table's. A value that could not be decompressed may be valid under a later set.
 	DictionaryCount int
+	memberNames     []string
+}
+
+// AddDefinition precedes any use of s.
+func (s *IndexSet) AddDefinition(definition *index.Definition) {
+	s.Definitions, s.memberNames = append(s.Definitions, definition), definition.AppendMemberNames(s.memberNames)
 }
 
 // indexChange adds or removes one entry.
@@ -55,20 +61,39 @@ func (t *Transaction) SetIndexes(getIndexes func(api.TableID) *IndexSet, mayHave
 }
 
 // computeChanges sets e.changes, or e.rejection. Each document is nil if its row is absent or no JSON.
-func (e *edit) computeChanges(key []byte, oldDocument, newDocument document.Value, work *document.Work) error {
-	var oldArray, newArray [4]index.Entry
+func (e *edit) computeChanges(operation *api.Operation, oldDocument, newDocument document.Value, work *document.Work) error {
+	var oldMembers, newMembers [8]document.Value
+	var oldRow, newRow index.Row
+	if oldDocument != nil {
+		oldRow = index.NewRow(oldDocument, e.indexes.memberNames, oldMembers[:])
+	}
+	if newDocument != nil {
+		newRow = index.NewRow(newDocument, e.indexes.memberNames, newMembers[:])
+	}
+	var oldArray, newArray [8]index.Entry
 	for _, definition := range e.indexes.Definitions {
 		if err := work.Spend((len(oldDocument) + len(newDocument)) * len(definition.Fields) / fieldsPerWorkUnit); err != nil {
 			return err
 		}
-		removed, added := oldArray[:0], newArray[:0]
+		var oldFields, newFields index.Fields
 		if oldDocument != nil {
-			removed, _ = definition.AppendEntries(removed, key, oldDocument) // A rejected row has none.
+			oldFields = definition.LookupFields(&oldRow)
 		}
 		if newDocument != nil {
-			if added, e.rejection = definition.AppendEntries(added, key, newDocument); e.rejection != nil {
+			newFields = definition.LookupFields(&newRow)
+		}
+		removed, added, isUnchanged := oldArray[:0], newArray[:0], oldFields.IsEqual(&newFields)
+		// Whether a put is rejected must not depend on the old row, which a build may have yet to reject.
+		if newDocument != nil && (!isUnchanged || operation.Kind == api.OpPut) {
+			if added, e.rejection = definition.AppendFieldEntries(added, operation.Key, newFields); e.rejection != nil {
 				return nil
 			}
+		}
+		if isUnchanged {
+			continue
+		}
+		if oldDocument != nil {
+			removed, _ = definition.AppendFieldEntries(removed, operation.Key, oldFields) // A rejected row has none.
 		}
 		if err := work.Spend(e.appendDifference(definition, removed, added)); err != nil {
 			return err

@@ -1,0 +1,80 @@
+package txn
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// addIndexes gives table t the indexes.
+func (f *fixture) addIndexes(indexes ...metadata.Index) {
+	state := *f.sequencer.state
+	state.Tables = slices.Clone(state.Tables)
+	for _, definition := range indexes {
+		definition.Parent, definition.Name = state.FindTable("t").ID, fmt.Sprint("i", state.NextTable)
+		state.Tables = append(state.Tables, metadata.Table{ID: state.NextTable, Name: "$" + definition.Name, Index: &definition})
+		state.NextTable++
+	}
+	f.sequencer.SetState(&state, nil)
+}
+
+// BenchmarkIndexedWrites changes bookings of 1 KiB in a table with three indexes, and in one with none.
+func BenchmarkIndexedWrites(b *testing.B) {
+	const batchLength = 64
+	formatBooking := func(number int) []byte {
+		containers := strings.Repeat(fmt.Sprintf(`,{"number":"TRVU%07d","note":"%0150d"}`, number, 0), 5)
+		return fmt.Appendf(nil, `{"reference":"TRV%09d","status":"HELD","customer":"c%d","containers":[%s],"departure":"2027-03-01"}`,
+			number, number%1000, containers[1:])
+	}
+	operations := map[string]func(serial int) api.Operation{
+		"insert": func(serial int) api.Operation {
+			return api.Operation{Table: []byte("t"), Key: fmt.Append(nil, batchLength+serial), Value: formatBooking(batchLength + serial)}
+		},
+		"unindexed_field": func(serial int) api.Operation {
+			return newPatch(fmt.Sprint(serial%batchLength), fmt.Sprintf(`{"status":"s%d"}`, serial))
+		},
+		"indexed_field": func(serial int) api.Operation {
+			return newPatch(fmt.Sprint(serial%batchLength), fmt.Sprintf(`{"customer":"c%d"}`, serial))
+		},
+		"hot_row": func(serial int) api.Operation { return newPatch("0", fmt.Sprintf(`{"customer":"c%d"}`, serial)) },
+	}
+	for _, name := range []string{"insert", "unindexed_field", "indexed_field", "hot_row"} {
+		for _, hasIndexes := range []bool{false, true} {
+			b.Run(fmt.Sprint(name, "/indexes=", hasIndexes), func(b *testing.B) {
+				f := newDocumentFixture(b)
+				if hasIndexes {
+					f.addIndexes(metadata.Index{Fields: []string{"/customer", "/departure"}},
+						metadata.Index{Fields: []string{"/reference"}, IsUnique: true}, metadata.Index{Fields: []string{"/containers/*/number"}})
+				}
+				for i := range batchLength {
+					f.write(api.Operation{Table: []byte("t"), Key: fmt.Append(nil, i), Value: formatBooking(i)})
+				}
+				var preparation, sequencing time.Duration
+				for serial := 0; b.Loop(); serial += batchLength {
+					f.applyAll()
+					f.responses = nil
+					requests := make([]api.Request, batchLength)
+					for i := range requests {
+						requests[i].Operations = []api.Operation{operations[name](serial + i)}
+					}
+					start := time.Now()
+					batch := f.sequencer.OpenBatch(requests, f.sequencer.GetPreparer().Prepare(requests))
+					f.sequencer.Prefetch(batch)
+					f.finishReads()
+					preparedAt := time.Now()
+					f.sequencer.Admit(f.host.Time, f.queue, batch, new(1<<30))
+					preparation, sequencing = preparation+preparedAt.Sub(start), sequencing+time.Since(preparedAt)
+					f.finishWrites()
+					f.requireSuccesses(batchLength)
+				}
+				b.ReportMetric(float64(preparation)/float64(b.N*batchLength), "preparation-ns/write")
+				b.ReportMetric(float64(sequencing)/float64(b.N*batchLength), "sequencer-ns/write")
+			})
+		}
+	}
+}
