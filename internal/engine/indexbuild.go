@@ -12,9 +12,6 @@ func (l *leader) newIndexBuilder() *txn.IndexBuilder {
 	e := l.engine
 	builder := txn.NewIndexBuilder(l.sequencer, e.config.Options.IndexBuildRows)
 	builder.IsBusy = func() bool { return l.measureDebt() > maxBuildDebt }
-	if e.config.RunInBackground != nil {
-		builder.RunInBackground = e.config.RunInBackground
-	}
 	builder.FailIndex = func(command *metadata.FailIndex) {
 		e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: e.view.State.Epoch, FailIndex: command})
 	}

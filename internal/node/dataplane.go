@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/engine"
@@ -100,7 +99,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	d.history = newHistoryService(d)
 	d.engine, err = i.machines.OpenEngine(d.engineLoop, engine.Config{
 		Link: i.machines.Control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine,
-		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder, RunInBackground: background.Run,
+		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder,
 		GetNonLogBytes:    func() int64 { return d.engineLoop.GetNonLogBytes() + d.frontend.Links.GetReplyBytes() },
 		SendRouterReplies: func(batch *forward.ReplyBatch, version uint64) { d.frontend.Links.SendReplies(batch, version) },
 	})

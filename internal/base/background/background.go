@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/base/alarm"
-	"github.com/tervola/quorate/internal/base/batchthread"
 )
 
 const (
@@ -51,16 +50,6 @@ func Yield() {
 	runtime.Gosched() // The caller may run on the thread that was polling the network. This wakes another.
 	now := time.Since(startTime)
 	sliceEnd.Store(int64(now + min(max((now-pauseStart)/pauseDivisor, minTimeSlice), maxTimeSlice)))
-}
-
-// Run runs work, which calls yield as Yield describes, on a thread that other threads and processes preempt.
-func Run(work func(yield func())) {
-	var worker sync.WaitGroup
-	worker.Go(func() {
-		batchthread.BindGoroutine()
-		work(Yield)
-	})
-	worker.Wait()
 }
 
 func hasSliceEnded() bool { return int64(time.Since(startTime)) >= sliceEnd.Load() }

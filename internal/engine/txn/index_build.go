@@ -45,8 +45,6 @@ type IndexBuilder struct {
 	// IsBusy reports whether the clients need the cluster's remaining capacity. FailIndex proposes the command once.
 	IsBusy    func() bool
 	FailIndex func(*metadata.FailIndex)
-	// RunInBackground is as in engine.Config. By default it only calls work.
-	RunInBackground func(work func(yield func()))
 
 	sequencer *Sequencer
 	scope     *commit.Scope
@@ -91,7 +89,6 @@ func (b *indexBuild) AddResponse() *api.Response {
 func NewIndexBuilder(sequencer *Sequencer, sliceRowCount int) *IndexBuilder {
 	return &IndexBuilder{
 		sequencer: sequencer, scope: newSafeIndexScope("index build"), sliceRowCount: sliceRowCount, isReady: map[api.TableID]bool{},
-		RunInBackground: func(work func(yield func())) { work(func() {}) },
 	}
 }
 

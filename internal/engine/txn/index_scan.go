@@ -71,11 +71,11 @@ func (b *IndexBuilder) scanAhead(build *indexBuild) {
 		store: s.store, codec: s.codec, seed: s.seed, definition: build.definition, slice: slice,
 		isSpilled: s.getStoredIndex() > s.appliedIndex,
 	}
-	b.startJob("scan a table for an index", func(func()) error { return job.scanRows(start, b.sliceRowCount) }, func() {
+	host.RunChecked(s.host, host.QueueBulk, "scan a table for an index", func() error { return job.scanRows(start, b.sliceRowCount) }, func() {
 		if slice.isScanned = true; slice.claim.IsReleased() {
 			return
 		}
-		b.startJob("derive an index's entries", job.deriveRows, func() {
+		host.RunChecked(s.host, host.QueueBulk, "derive an index's entries", job.deriveRows, func() {
 			slice.derivedAt = s.host.Now()
 			if offset := build.slices.Index(func(other *tableSlice) bool { return other == slice }); offset >= 0 &&
 				string(slice.next) != string(slice.scannedNext) {
@@ -84,13 +84,6 @@ func (b *IndexBuilder) scanAhead(build *indexBuild) {
 			}
 		})
 	})
-}
-
-func (b *IndexBuilder) startJob(action string, work func(yield func()) error, succeeded func()) {
-	host.RunChecked(b.sequencer.host, host.QueueBulk, action, func() (err error) {
-		b.RunInBackground(func(yield func()) { err = work(yield) })
-		return err
-	}, succeeded)
 }
 
 // sliceJob runs outside the state machine.
@@ -111,7 +104,7 @@ func (j *sliceJob) scanRows(start []byte, rowCount int) (err error) {
 	return err
 }
 
-func (j *sliceJob) deriveRows(yield func()) error {
+func (j *sliceJob) deriveRows() error {
 	slice, byteCount := j.slice, 0
 	slice.rows, slice.next = make([]scannedRow, 0, len(j.rows)), slice.scannedNext
 	var owners []storage.RowRead
@@ -120,7 +113,6 @@ func (j *sliceJob) deriveRows(yield func()) error {
 			slice.next = row.Key
 			break
 		}
-		yield()
 		scanned := scannedRow{key: row.Key, hash: j.seed.hashKey(j.definition.Parent, row.Key)}
 		scanned.entries, scanned.rejection = deriveEntries(j.codec, j.definition, row.Key, row.Value)
 		start := len(owners)
