@@ -13,7 +13,6 @@ import (
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
-	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -32,8 +31,6 @@ import (
 const (
 	// maxBuildBatchBytes leaves room in the frame for the entries of one more row.
 	maxBuildBatchBytes = 256 << 10
-	// maxSliceCount bounds the workers and the memory of a build.
-	maxSliceCount = 4
 	// maxSliceAge ends the wait of derived slices, because the overlay keeps every write that follows their scan.
 	maxSliceAge = 200 * time.Millisecond
 	// buildPollInterval applies while a build waits for something that does not wake the leader.
@@ -55,7 +52,9 @@ type IndexBuilder struct {
 	// isReady holds the indexes that this epoch has found complete.
 	isReady map[api.TableID]bool
 	current *indexBuild
-	sizer   pacing.BatchSizer
+	pace    buildPace
+	// clientWriteCount is Sequencer.clientWriteCount at the end of the previous batch.
+	clientWriteCount uint64
 	// resumeAt is the end of the pause after a batch, or after a proposal.
 	resumeAt host.Time
 }
@@ -105,8 +104,8 @@ func (b *IndexBuilder) Advance(now host.Time) (deadline host.Time) {
 		build.dropSlices(0)
 	}
 	if !build.isAwaiting && build.sentBytes > 0 {
-		b.resumeAt = now + b.sizer.RecordBatch(build.sentBytes, now-build.sentAt)
-		build.sentBytes = 0
+		b.resumeAt = now + b.pace.recordBatch(build.sentBytes, now-build.sentAt, b.clientWriteCount != b.sequencer.clientWriteCount)
+		build.sentBytes, b.clientWriteCount = 0, b.sequencer.clientWriteCount
 	}
 	switch {
 	case now < b.resumeAt:
@@ -209,7 +208,7 @@ func (b *IndexBuilder) logBatch(now host.Time, build *indexBuild) {
 	build.isAwaiting = true
 
 	batch := buildBatch{sequencer: s, definition: build.definition, pending: newPendingWrite(slice.entryCount + 1)}
-	limitBytes, progress := min(b.sizer.GetLimit(), maxBuildBatchBytes), *build.progress
+	limitBytes, progress := min(b.pace.sizer.GetLimit(), maxBuildBatchBytes), *build.progress
 	for ; len(slice.rows) > 0 && batch.byteCount < limitBytes; slice.rows = slice.rows[1:] {
 		if err := batch.addRow(&slice.rows[0]); err != nil {
 			build.failure = fmt.Sprintf("key %.128q: %v", slice.rows[0].key, err)

@@ -57,7 +57,7 @@ func (b *indexBuild) dropSlices(keptCount int) {
 // scanAhead starts the scan of one more slice, if that is due.
 func (b *IndexBuilder) scanAhead(build *indexBuild) {
 	s, start := b.sequencer, build.progress.NextKey
-	if count := build.slices.Len(); count == maxSliceCount || build.failure != "" || build.progress.IsReady {
+	if count := build.slices.Len(); count >= b.pace.getSliceCount() || build.failure != "" || build.progress.IsReady {
 		return
 	} else if count > 0 {
 		if last := build.slices.Back(); !last.isScanned || len(last.scannedNext) == 0 {

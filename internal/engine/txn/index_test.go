@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -77,4 +79,18 @@ func BenchmarkIndexedWrites(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestBuildPausesForTheQueueingDelayOnlyBesideClients(t *testing.T) {
+	var pace buildPace
+	require.Zero(t, pace.recordBatch(1<<16, 2*time.Millisecond, true))
+	require.Zero(t, pace.recordBatch(1<<16, 22*time.Millisecond, false))
+	require.InDelta(t, 60*time.Millisecond, pace.recordBatch(1<<16, 22*time.Millisecond, true), float64(3*time.Millisecond))
+	require.Equal(t, 1, pace.getSliceCount())
+	for range 5 * buildBaseWindow { // The path has become longer.
+		pace.recordBatch(1<<16, 22*time.Millisecond, true)
+	}
+	require.Less(t, pace.recordBatch(1<<16, 22*time.Millisecond, true), time.Millisecond)
+	require.Zero(t, pace.recordBatch(1<<16, time.Millisecond, true))
+	require.Equal(t, maxSliceCount, pace.getSliceCount())
 }

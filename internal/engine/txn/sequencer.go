@@ -92,6 +92,8 @@ type Sequencer struct {
 	UnixMillis, PassedMillis int64
 	// ttlWriteCount counts the operations with a TTL since the Expirer's last scan began.
 	ttlWriteCount int
+	// clientWriteCount counts the logged writes of clients.
+	clientWriteCount uint64
 	// WeakIndex is the last write that a table grant could acknowledge.
 	WeakIndex uint64
 	// Administer handles the requests that concern the leader and not the data.

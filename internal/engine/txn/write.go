@@ -102,6 +102,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	}
 	s.logWrite(pending, writeScope)
 	s.startTimer(r, writeScope)
+	s.clientWriteCount++
 	return nil
 }
 
