@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/node/memory"
 )
 
 // A collection slows a busy process for 20 to 30 ms, whatever the amount of garbage. So a server does not collect by
@@ -30,13 +31,10 @@ type collector struct {
 	getLimit      func(liveBytes int64) int64
 }
 
-// newNodeCollector keeps Go's soft memory limit at heapBytes, but well above the live heap. Under a fixed limit, a
-// node whose queues are full would collect continuously, just when it is short of CPU. The distance does not grow with the
-// live heap, which includes the value log's block indexes and, without cgo, the block cache. Those have their own shares.
-func newNodeCollector(heapBytes, headroomBytes int64) collector {
-	return collector{
-		min(headroomBytes, heapBytes/2), func(liveBytes int64) int64 { return max(heapBytes, liveBytes+heapBytes/2) },
-	}
+func newNodeCollector(budget memory.Budget, headroomBytes int64) collector {
+	return collector{min(headroomBytes, budget.HeapBytes/2), func(liveBytes int64) int64 {
+		return budget.GetHeapLimit(liveBytes, max(memory.MeasureUsedBytes()-readHeap().residentBytes, 0))
+	}}
 }
 
 type heapSample struct {
@@ -86,9 +84,9 @@ func (c collector) run(ctx context.Context) {
 		if previous.cycleCount != collected.cycleCount {
 			collected = previous
 			collectedAt = time.Now()
-			if setsLimit {
-				debug.SetMemoryLimit(c.getLimit(collected.liveBytes))
-			}
+		}
+		if setsLimit {
+			debug.SetMemoryLimit(c.getLimit(collected.liveBytes))
 		}
 	}
 }

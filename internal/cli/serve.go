@@ -45,7 +45,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 		go exitWithSupervisor()
 	}
 	budget := tuning.GetMemoryBudget()
-	go newNodeCollector(budget.HeapBytes, int64(tuning.GCHeadroom)).run(ctx)
+	go newNodeCollector(budget, int64(tuning.GCHeadroom)).run(ctx)
 	storeOptions := tuning.GetStoreOptions()
 	storeOptions.CancelOpen = ctx.Done()
 	return node.Run(ctx, node.Options{

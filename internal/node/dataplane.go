@@ -122,9 +122,11 @@ func (d *dataPlane) newFrontend() *frontend.Node {
 	return frontend.NewNode(frontend.Config{
 		Service: service.Config{
 			Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun,
-			InputBudgetBytes: budget.ScaleQueue(service.DefaultInputBudgetBytes), OutputBudgetBytes: budget.ScaleQueue(service.DefaultOutputBudgetBytes),
-			MaxCallBytes: budget.ScaleQueue(overload.DefaultMaxBytes),
-			RequireAuth:  n.requiresAuthentication(), Stages: n.metrics.stages,
+			InputBudgetBytes: budget.ScaleQueue(service.DefaultInputBudgetBytes),
+			// Unsent replies may reach twice their budget.
+			OutputBudgetBytes: budget.ScaleQueue(2*service.DefaultOutputBudgetBytes) / 2,
+			MaxCallBytes:      budget.ScaleQueue(overload.DefaultMaxBytes),
+			RequireAuth:       n.requiresAuthentication(), Stages: n.metrics.stages,
 			Propose: func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
 		},
 		Backend: nodebackend.Config{

@@ -11,7 +11,7 @@ import (
 )
 
 // memoryPollInterval is short against the time in which a full link fills the distance between two levels.
-const memoryPollInterval = 100 * time.Millisecond
+const memoryPollInterval = 50 * time.Millisecond
 
 // watchMemory tells the engine how much of the memory budget is in use, and whether the store is cold.
 func (i *instance) watchMemory() {
@@ -27,6 +27,7 @@ func (i *instance) watchMemory() {
 			continue
 		}
 		d.memoryLevel.Store(uint32(state.Level))
+		d.frontend.Service.SetMemoryExhausted(state.Level >= api.MemoryExhausted)
 		d.engineLoop.Post(func() { d.engine.SetMemoryState(state) })
 		if state.Level != reported.Level {
 			severity := slog.LevelWarn

@@ -36,6 +36,8 @@ const (
 	// Whatever the window, memory requires a pause from these backlogs on.
 	maxDeepBacklog, maxShallowBacklog = 16 << 10, 32 << 10
 	DefaultMaxBytes                   = 256 << 20
+	// exhaustedMemoryBacklog takes 2 MiB, which keeps small reads and status requests working.
+	exhaustedMemoryBacklog = 1 << 10
 	// longDelay is a wait at which clients begin to time out.
 	longDelay = time.Second
 )
@@ -59,15 +61,17 @@ type Upstream struct {
 // index has passed it. So writes that wait for a slow scope of their own use no credit. None retires because of a later
 // write before it has left this server, whose queues are not in order of arrival.
 type Controller struct {
-	// MaxBytes bounds the memory of the open loops' backlog. The default is 256 MiB.
+	// MaxBytes bounds the memory of the backlog. The default is 256 MiB.
 	MaxBytes int
 
-	backlog atomic.Int64
+	// sizeBacklog is the part of backlog that is due to the size of the requests.
+	backlog, sizeBacklog atomic.Int64
 	// shares maps a user to its *Share, of which activeShareCount have a backlog.
 	shares           sync.Map
 	activeShareCount atomic.Int64
 	// isShedding and isCongested say that any share is.
 	isShedding, isCongested atomic.Bool
+	isMemoryExhausted       atomic.Bool
 
 	// submitted holds the tickets from TrySubmit until they retire.
 	submitted ticketList
@@ -90,6 +94,9 @@ func (c *Controller) IsShedding() bool { return c.isShedding.Load() }
 
 // IsCongested reports whether any user is shed, or has a backlog of longDelay.
 func (c *Controller) IsCongested() bool { return c.isCongested.Load() }
+
+// SetMemoryExhausted says whether exhaustedMemoryBacklog replaces MaxBytes.
+func (c *Controller) SetMemoryExhausted(isExhausted bool) { c.isMemoryExhausted.Store(isExhausted) }
 
 // GetBacklog returns the cost that has been admitted and has not retired.
 func (c *Controller) GetBacklog() int64 { return c.backlog.Load() }

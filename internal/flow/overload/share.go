@@ -49,6 +49,8 @@ type Ticket struct {
 	// number is the order of submission, or 0 before it.
 	number         int64
 	previous, next *Ticket
+	// sizeCost is the part of cost that is due to the size.
+	sizeCost int32
 }
 
 // IsCounted reports whether the ticket comes from Admit.
@@ -117,6 +119,9 @@ func (s *Share) exceedsBacklog(limit int64) bool {
 // countBacklog adds the ticket to the backlog if sign is 1, and removes it if sign is -1.
 func (t *Ticket) countBacklog(sign int64) {
 	s, cost := t.Share, sign*t.cost
+	if t.sizeCost > 0 {
+		s.controller.sizeBacklog.Add(sign * int64(t.sizeCost))
+	}
 	s.controller.backlog.Add(cost)
 	if t.isOpenLoop {
 		s.openBacklog.Add(cost)
@@ -139,11 +144,21 @@ func computeCost(request *api.Request, size int) int64 {
 // The backlog shows that the cluster is the bottleneck, and inputDelay that this server is. Refusing late input is much
 // faster than serving it, so inputDelay settles at its limit, and all remaining CPU time goes to admitted requests.
 func (s *Share) MustRefuse(inputDelay time.Duration, isOpenLoop bool) bool {
-	if inputDelay > time.Duration(s.ageLimit.Load()) {
+	if inputDelay > time.Duration(s.ageLimit.Load()) || s.exceedsMemoryLimit(isOpenLoop) {
 		return true
 	}
 	isWindowExceeded := s.isShedding.Load() && s.backlog.Load() >= s.window.Load()
-	return isOpenLoop && (inputDelay > longDelay || isWindowExceeded || s.exceedsBacklog(s.controller.getMaxBacklog()))
+	return isOpenLoop && (inputDelay > longDelay || isWindowExceeded)
+}
+
+// exceedsMemoryLimit counts only the size of large requests against a closed loop. Pauses bound its number of requests, but
+// each connection may have one of any size.
+func (s *Share) exceedsMemoryLimit(isOpenLoop bool) bool {
+	c := s.controller
+	if c.isMemoryExhausted.Load() {
+		return s.exceedsBacklog(exhaustedMemoryBacklog)
+	}
+	return s.exceedsBacklog(c.getMaxBacklog()) && (isOpenLoop || c.sizeBacklog.Load() >= c.getMaxBacklog())
 }
 
 // CountRefusal follows a MustRefuse that has returned true, for a request of size bytes.
@@ -155,7 +170,7 @@ func (s *Share) CountRefusal(request *api.Request, size int) {
 func (s *Share) Admit(arrivedAt host.Time, request *api.Request, size int, isOpenLoop bool) Ticket {
 	ticket := Ticket{
 		Share: s, StartedAt: arrivedAt, cost: computeCost(request, size), isWrite: request.Kind == api.KindWrite,
-		isOpenLoop: isOpenLoop,
+		isOpenLoop: isOpenLoop, sizeCost: int32(size / bytesPerCost),
 	}
 	ticket.countBacklog(1)
 	return ticket

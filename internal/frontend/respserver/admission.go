@@ -70,6 +70,9 @@ var (
 	replyBeforeID, replyAfterID, _ = strings.Cut(overload.ErrOverloaded.ExplainToResender([]byte("@")).FormatReply(), "@")
 )
 
+// maxRefusalBytes of consecutive refusals share one command.
+const maxRefusalBytes = minCommandWeight / 2
+
 // refuseCommand answers a data command with overload.ErrOverloaded.
 func (d *dispatcher) refuseCommand(access *service.Access, specification *commandSpecification) {
 	c, call := d.connection, &d.refused
@@ -88,11 +91,11 @@ func (d *dispatcher) refuseCommand(access *service.Access, specification *comman
 	access.CountRefusal(&c.admission, call)
 	d.isForwarded = true
 	cmd := d.commands.last
-	if cmd == nil || !cmd.isRefusal || len(cmd.storage) >= minCommandWeight/2 {
+	if cmd == nil || !cmd.isRefusal || len(cmd.storage) >= maxRefusalBytes {
 		cmd = newCommand(c)
 		cmd.isRefusal = true
 		cmd.ready.Store(true)
-		cmd.chargeIfBlocked(0, len(d.calls) > 0)
+		cmd.chargeIfBlocked(maxRefusalBytes, len(d.calls) > 0)
 		d.addCommand(cmd)
 		d.hasLocalReply = true
 	}

@@ -233,3 +233,14 @@ func TestForcedShutdownEndsCallsWithoutAConnection(t *testing.T) {
 	node.RESP.Shutdown(ctx)
 	require.ErrorContains(t, <-result, "UNKNOWN")
 }
+
+func TestRepliesBehindAnUnansweredCommandCountOnANode(t *testing.T) {
+	const replyCount, replyBytes = 100, 1000
+	node := respservertest.Start(t, respservertest.Config{Respond: respservertest.EchoKey})
+	client := respservertest.Dial(t, node)
+	client.SendText("CHANGES 0:0 BLOCK 100000\r\n" + strings.Repeat("GET t "+strings.Repeat("k", replyBytes)+"\r\n", replyCount))
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().OutputBytes >= replyCount*replyBytes })
+	require.NoError(t, client.Close())
+	node.RESP.Shutdown(t.Context())
+	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().OutputBytes == 0 })
+}

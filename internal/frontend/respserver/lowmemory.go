@@ -2,9 +2,9 @@ package respserver
 
 import "sync"
 
-// A node bounds each connection's pipeline and read buffer, and has the memory for many that reach those bounds. A
-// router has an eighth of that. So its read buffers are smaller, and the commands that are answered but wait behind an
-// earlier one count toward the output budget, as unread replies do. Config.HasLittleMemory selects this.
+// Each connection's pipeline is bounded, but thousands of full ones fit in no memory. So the commands that are answered
+// but wait behind an earlier one count toward the output budget, as unread replies do. A router has an eighth of a node's
+// memory. So its read buffers are smaller, and it writes its own replies sooner. Config.HasLittleMemory selects this.
 
 const (
 	routerBufferBytes = 8 << 10
@@ -30,7 +30,7 @@ func (p *pipeline) isFirstUnanswered(cmd *command) bool {
 // pipeline yet. A reply that exists cannot be refused any more, so the connection closes if it is the one to give way.
 func (cmd *command) chargeIfBlocked(replyBytes int, followsCall bool) {
 	c := cmd.connection
-	if !c.server.config.HasLittleMemory || (!followsCall && !c.pipeline.isFirstUnanswered(cmd)) {
+	if !followsCall && !c.pipeline.isFirstUnanswered(cmd) {
 		return
 	}
 	size := int64(commandOverheadBytes+cap(cmd.storage)+replyBytes) - cmd.chargedBytes
@@ -41,13 +41,10 @@ func (cmd *command) chargeIfBlocked(replyBytes int, followsCall bool) {
 	}
 }
 
-// waitForBlockedReplies stops reading a router's connection whose replies use a scarce output budget.
+// waitForBlockedReplies stops reading a connection whose replies use a scarce output budget.
 func (d *dispatcher) waitForBlockedReplies() {
 	c, s := d.connection, d.connection.server
-	if !s.config.HasLittleMemory {
-		return
-	}
-	if d.hasLocalReply && d.commands.weight >= maxUnpublishedWeight {
+	if s.config.HasLittleMemory && d.hasLocalReply && d.commands.weight >= maxUnpublishedWeight {
 		d.publishCommands()
 	}
 	if c.chargedBytes.Load() > 0 && s.service.Output.IsExceeded() {

@@ -76,6 +76,9 @@ func (a Access) ReserveOutput(size int, abort func()) (release func(), err error
 	}, nil
 }
 
+// SetMemoryExhausted is overload.Controller.SetMemoryExhausted.
+func (s *Service) SetMemoryExhausted(isExhausted bool) { s.overload.SetMemoryExhausted(isExhausted) }
+
 // NewInputHold returns an empty share of the input budget.
 func (a Access) NewInputHold(revoke func()) *fairshare.Hold {
 	return &fairshare.Hold{Pool: &a.service.InputPool, Revoke: revoke}

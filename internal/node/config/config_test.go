@@ -135,7 +135,7 @@ func TestSettingsShareOneMemoryBudget(t *testing.T) {
 	require.NoError(t, tuning.ApplySettings([]string{"request_id_memory=0"}))
 	require.Zero(t, tuning.GetStoreOptions().RequestIDMemoryBytes)
 	require.Equal(t, defaults.IndexBytes+16<<20, tuning.GetStoreOptions().IndexBytes)
-	require.ErrorContains(t, tuning.ApplySettings([]string{"memory=64MiB"}), "memory is 64MiB, expected 256MiB to")
+	require.ErrorContains(t, tuning.ApplySettings([]string{"memory=64MiB"}), "memory is 64MiB, expected 400MiB to")
 
 	parsed, err := config.Parse([]byte(oneNode + "\n[tuning]\nrequest_id_memory = 0\n"))
 	require.NoError(t, err)

@@ -19,11 +19,13 @@ const (
 	// FullSizeBytes is the budget at which buffers and queues have their full size. More memory does not make them faster.
 	FullSizeBytes = 8 << 30
 	// MinBytes holds the program, and a few requests of the largest size.
-	MinBytes = 256 << 20
+	MinBytes = 400 << 20
 
-	maxHeapBytes = 2304 << 20
-	// writeBufferCount is the active generation, the one that drains, its sorted batch, and the indexes of these.
-	writeBufferCount = 4
+	// minHeapBytes holds the queues at minQueueBytes.
+	minHeapBytes, maxHeapBytes = 160 << 20, 2304 << 20
+	// writeBufferCount is the active generation, the one that drains, their indexes, the sorted batch, and the room for
+	// that batch in the block cache, which blocks use meanwhile.
+	writeBufferCount = 5
 	// minQueueBytes admits the largest request to each queue, of which a client gets at least a half.
 	minQueueBytes = 32 << 20
 )
@@ -46,7 +48,8 @@ func DetectTotalBytes() int64 {
 
 // NewBudget returns the default division of totalBytes. A change of a field is at the cost of GetIndexBytes.
 func NewBudget(totalBytes int64) Budget {
-	b := Budget{TotalBytes: totalBytes, HeapBytes: min(totalBytes/4, maxHeapBytes), BlockCacheBytes: totalBytes / 16}
+	b := Budget{TotalBytes: totalBytes, BlockCacheBytes: totalBytes / 16}
+	b.HeapBytes = min(max(totalBytes/4, minHeapBytes), maxHeapBytes)
 	b.RowCacheBytes = b.scaleSize(kvstore.DefaultRowCacheBytes)
 	b.WriteBufferBytes = b.scaleSize(kvstore.DefaultWriteBufferBytes)
 	b.RequestIDBytes = b.scaleSize(api.RequestIDMemoryBytes)
@@ -60,6 +63,16 @@ func (b Budget) scaleSize(fullBytes int64) int64 {
 // ScaleQueue returns the bound of a queue on the Go heap that has fullBytes in a budget of FullSizeBytes.
 func (b Budget) ScaleQueue(fullBytes int) int {
 	return int(max(b.scaleSize(int64(fullBytes)), min(int64(fullBytes), minQueueBytes)))
+}
+
+// GetHeapLimit returns Go's memory limit, for liveBytes of heap and otherBytes in use outside the Go runtime.
+//
+// It is HeapBytes, but well above the live heap. Under a fixed limit, a node whose queues are full would collect
+// continuously, just when it is short of CPU. The distance does not grow with the live heap, which includes the value log's
+// block indexes and, without cgo, the block cache. It shrinks before garbage would raise the api.MemoryLevel.
+func (b Budget) GetHeapLimit(liveBytes, otherBytes int64) int64 {
+	availableBytes := b.TotalBytes*(levelPercents[api.MemoryLow]-hysteresisPercent)/100 - otherBytes
+	return max(min(max(b.HeapBytes, liveBytes+b.HeapBytes/2), availableBytes), liveBytes+b.HeapBytes/8)
 }
 
 // GetIndexBytes returns what the other consumers leave for the structures that grow with the number of rows. Settings

@@ -51,3 +51,11 @@ func TestUsedBytesIncludeTouchedMemory(t *testing.T) {
 	require.Equal(t, runtime.GOOS == "linux", MeasureUsedBytes() >= int64(len(touched)))
 	runtime.KeepAlive(touched)
 }
+
+func TestGarbageGetsOnlyWhatTheBudgetLeaves(t *testing.T) {
+	b := Budget{TotalBytes: 1000, HeapBytes: 240}
+	require.EqualValues(t, 240, b.GetHeapLimit(50, 100))
+	require.EqualValues(t, 420, b.GetHeapLimit(300, 100))
+	require.EqualValues(t, 370, b.GetHeapLimit(300, 400))
+	require.EqualValues(t, 330, b.GetHeapLimit(300, 600))
+}

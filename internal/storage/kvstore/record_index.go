@@ -50,9 +50,9 @@ func (t *recordTable) getLoadPercent() float64 {
 
 func (t *recordTable) findBuckets(hash uint64) (buckets [2]*recordBucket, tag uint64) {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	first := int(scaleHash(hash, len(t.buckets)))
+	first := scaleHash(hash, len(t.buckets))
 	pageStart := first &^ (bucketsPerPage - 1)
-	second := pageStart + int(scaleHash(hash*oddMultiplier, min(bucketsPerPage, len(t.buckets)-pageStart)))
+	second := pageStart + scaleHash(hash*oddMultiplier, min(bucketsPerPage, len(t.buckets)-pageStart))
 	return [2]*recordBucket{&t.buckets[first], &t.buckets[second]}, hash << idBits
 }
 
