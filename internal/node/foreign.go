@@ -83,7 +83,7 @@ func (i *instance) checkNotReplaced() {
 	for result := range n.probePeers(i.ctx) {
 		if other := result.Membership; other != nil && other.ReplacedClusterID == clusterID {
 			i.fail(fmt.Errorf("%w: %s holds cluster %s, which node %q has replaced with cluster %s through `quorate recover`; "+
-				"move the directory aside, and add this machine to the new cluster", control.ErrForeignDisk,
+				"run `quorate recover --join` if that cluster lists this node, or else move the directory aside", control.ErrForeignDisk,
 				n.directory.Path, clusterID, result.name, other.ClusterID))
 		}
 	}
