@@ -48,6 +48,7 @@ Copies that cross a link of 15 ms, in the simulator at 400 kB/s of writes:
 | Time until those voters stream, by log; by rebuild | 0.39 s; 0.62 s | 0.39 s; 0.67 s |
 
 The link had no bandwidth limit, so the times show only what chaining costs. With the root paused, stalled or on a link of half the write rate, the other four stream again, and one copy still crosses.
+On real processes at 30 ms, one node of a returning group copied a checkpoint of 190 MB from another group, and the other two copied it from that node.
 
 ## The leader's cost
 
@@ -86,3 +87,5 @@ Five of the next 5,000 failed, and one more in another run:
 | 300,000,167 and 300,002,741 | The workload of documents left a version in an unconditional operation, which the oracle then expected in a list of lost writes |
 | 300,000,861 | The oracle. The source had applied the frame, but a rollback of its disk had erased that from the oracle's record |
 | 200,002,359 | The oracle. One of two data nodes committed a write alone, a read replica applied it, and that disk rolled back, which the guarantees exclude. The read replica served the write before any failover had dropped it. The oracle now permits that until the node has a history without the write |
+
+Two of a further 5,000 failed through [F477](bugs/f477-lagging-node-holds-the-log.md), which was the most serious: a new group could never have finished a long rebuild.

@@ -40,8 +40,8 @@ func (h *logHolders) addHolder(node api.NodeID) {
 }
 
 // getHeldIndex returns the index up to which this node needs no entry.
-func (h *logHolders) getHeldIndex() uint64 {
-	return max(h.log.DurableIndex, h.store.GetApplied().Index)
+func (e *environment) getHeldIndex() uint64 {
+	return max(e.log.DurableIndex, e.store.GetApplied().Index)
 }
 
 // renewSilentPins asks the holders that have stopped announcing, because a restart forgets a pin. It gives up each

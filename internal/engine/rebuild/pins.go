@@ -31,7 +31,8 @@ type logPin struct {
 func (p *logPins) pinLog(target api.NodeID, index uint64) {
 	pin := &p.pins[target]
 	if !p.targets.Contains(target) {
-		if index < max(p.log.BaseIndex, pin.minIndex) {
+		// A log that does not reach index may be about to be replaced. The target asks again if it was only late.
+		if index < max(p.log.BaseIndex, pin.minIndex) || index > p.getHeldIndex() {
 			p.sendMessage(target, message{kind: kindUnpinned})
 			return
 		}

@@ -301,3 +301,21 @@ func TestHeartbeatSizeDoesNotGrowWithTheMembers(t *testing.T) {
 	require.Positive(t, maxBytes)
 	require.Less(t, maxBytes, 200, "the stamps of 40 members alone have 360 bytes")
 }
+
+// The copy outlasts the log's retention, and the peers that wait for it cannot keep the log that follows it.
+func TestWaitingPeersDoNotHoldTheLogForTheRoot(t *testing.T) {
+	s := newGroupFeedScenario(t, threeNodes, 4, readReplicaGroup)
+	const names = "r1,r2,r3,r4"
+	s.killNodes(names)
+	s.runFor(16 * time.Second)
+	for _, n := range s.getNodes(names) {
+		s.network.limitBandwidth(n, 1.1*writeRate)
+	}
+	s.startNodes(names)
+	require.True(t, s.waitUntil(time.Minute, func() bool { return s.eventCounts["rebuild_finished"] == 1 }))
+	for _, n := range s.getNodes(names) {
+		s.network.limitBandwidth(n, 30*writeRate)
+	}
+	s.waitForGroup()
+	require.Equal(t, 4, s.eventCounts["rebuild_checkpoint_created"])
+}
