@@ -47,6 +47,8 @@ const (
 	ErrorReusedID  ErrorReason = "reused_id"
 	// ErrorIndexNotReady refuses a QUERY of an index whose build has not ended.
 	ErrorIndexNotReady ErrorReason = "index_not_ready"
+	// ErrorUnindexable answers a put whose value an index of its table rejects.
+	ErrorUnindexable ErrorReason = "unindexable"
 	// ErrorProvisionalAbort belongs to NewProvisionalAbortError. Gateways pass it to no client.
 	ErrorProvisionalAbort ErrorReason = "provisional_abort"
 	// The answering node has not applied a cursor of the change feed, has trimmed it, or has trimmed it and cannot

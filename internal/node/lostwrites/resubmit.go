@@ -233,6 +233,8 @@ func (p *writePlan) classifyError(reply *api.Error) error {
 			return errKeyChanged
 		}
 		return newSkipError("a condition fails now: %s", reply.Message)
+	case reply.Reason == api.ErrorUnindexable:
+		return skipError(reply.Message) // The index was created after the write.
 	case reply.Reason == api.ErrorStaleSince:
 		return newSkipError("its ID may be forgotten, so its client may have repeated it or cancelled it")
 	case reply.Reason == api.ErrorReusedID:

@@ -150,7 +150,8 @@ func (t *Transaction) FindRejectedPut() *api.Error {
 	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
 		operation, result := &t.operations[i], t.keys[i].edit
 		if operation.Kind == api.OpPut && result != nil && result.rejection != nil && result.indexes == t.getFirstKey(i).indexes {
-			return api.Errorf(api.CodeErr, "cannot put key %.128q in table %q: %v", operation.Key, operation.Table, result.rejection)
+			return api.Errorf(api.CodeErr, "cannot put key %.128q in table %q: %v", operation.Key, operation.Table, result.rejection).
+				WithReason(api.ErrorUnindexable)
 		}
 	}
 	return nil
