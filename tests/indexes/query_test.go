@@ -241,3 +241,28 @@ func TestRightsOnATableCoverItsIndexes(t *testing.T) {
 		require.ErrorContains(t, err, "unknown table")
 	}
 }
+
+func TestImportSplitsTransactionsAndStopsAtTheRejectedLine(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{})
+	c.buildIndex("by_tag", false, "/tags/*")
+	c.buildIndex("by_reference", true, "/reference")
+	tags := make([]int, 200)
+	for i := range tags {
+		tags[i] = i
+	}
+	tagText, _ := json.Marshal(tags)
+	// The index changes of one batch of these lines exceed the limit of a transaction.
+	var lines strings.Builder
+	for number := 1; number <= 600; number++ {
+		reference := cmp.Or(map[int]string{550: "1", 580: "{}"}[number], fmt.Sprint(number))
+		fmt.Fprintf(&lines, `{"table":%q,"key":"b%d","value":{"reference":%s,"tags":%s}}`+"\n", table, number, reference, tagText)
+	}
+	file := filepath.Join(t.TempDir(), "rows.jsonl")
+	require.NoError(t, os.WriteFile(file, []byte(lines.String()), 0o600))
+
+	c.requireFailure("lines 550 to 550: CONFLICT", "import", file)
+	c.requireFailure("lines 580 to 580: ERR", "import", file, "--start-line", "551")
+	c.requireOutput("", "import", file, "--start-line", "581")
+	require.Equal(t, map[string]uint64{"by_tag": 598 * 200, "by_reference": 598}, c.requireEqualIndexes())
+}

@@ -14,30 +14,50 @@ import (
 // cancelTimeout bounds the attempt to make an unknown outcome final, also after an interrupt.
 const cancelTimeout = 10 * time.Second
 
-// batch holds the rows of the lines from ImportResult.NextLine to lastLine.
+// batch holds the rows of consecutive lines from ImportResult.NextLine.
 type batch struct {
-	rows                []row
-	scope               string
-	byteCount, lastLine int
+	rows      []row
+	scope     string
+	byteCount int
 }
 
 // commitBatch empties the batch, also if it fails.
 func (i *importer) commitBatch(ctx context.Context) error {
-	current := i.batch
-	if len(current.rows) == 0 {
+	rows := i.batch.rows
+	if len(rows) == 0 {
 		return nil
 	}
 	i.batch = batch{}
-	operations, err := i.listOperations(ctx, current.rows)
+	return i.commitRows(ctx, rows)
+}
+
+// commitRows bisects a transaction that an index rejects. The halves may be within api.MaxIndexChangeBytes, which only the
+// leader can evaluate. Otherwise the bisection imports the lines before the rejected one, and names that line.
+func (i *importer) commitRows(ctx context.Context, rows []row) error {
+	lastLine := rows[len(rows)-1].lineNumber
+	operations, err := i.listOperations(ctx, rows)
 	if err == nil && len(operations) > 0 {
-		err = i.commitOperations(ctx, &current, operations)
+		err = i.commitOperations(ctx, lastLine, operations)
+	}
+	if half := len(rows) / 2; half > 0 && isIndexRejection(err) {
+		if err := i.commitRows(ctx, rows[:half]); err != nil {
+			return err
+		}
+		return i.commitRows(ctx, rows[half:])
 	}
 	if err != nil {
-		return fmt.Errorf("lines %d to %d: %w", i.result.NextLine, current.lastLine, err)
+		return fmt.Errorf("lines %d to %d: %w", i.result.NextLine, lastLine, err)
 	}
-	i.result.NextLine = current.lastLine + 1
-	i.result.ExpiredRowCount += len(current.rows) - len(operations)
+	i.result.NextLine = lastLine + 1
+	i.result.ExpiredRowCount += len(rows) - len(operations)
 	return nil
+}
+
+// isIndexRejection relies on the puts being unconditional, so that only an index causes a conflict.
+func isIndexRejection(err error) bool {
+	failure, isFailure := errors.AsType[*client.Error](err)
+	return isFailure && (failure.Code == client.ErrConflict ||
+		(failure.Code == client.ErrInvalid && failure.Reason == string(api.ErrorUnindexable)))
 }
 
 // listOperations omits the rows that have expired. It uses the cluster's time, since this machine's may be wrong.
@@ -63,11 +83,11 @@ func (i *importer) listOperations(ctx context.Context, rows []row) (operations [
 	return operations, nil
 }
 
-func (i *importer) commitOperations(ctx context.Context, current *batch, operations []client.Operation) error {
+func (i *importer) commitOperations(ctx context.Context, lastLine int, operations []client.Operation) error {
 	receipt, err := i.destination.Commit(ctx, client.WriteOptions{Scope: i.options.Scope}, operations...)
 	failure, isFailure := errors.AsType[*client.Error](err)
 	if isFailure && failure.Code == client.ErrUnknown {
-		receipt.Rule, err = i.resolveOutcome(ctx, failure, current.lastLine)
+		receipt.Rule, err = i.resolveOutcome(ctx, failure, lastLine)
 	}
 	if err != nil {
 		return err

@@ -124,7 +124,7 @@ func (i *importer) importLines(ctx context.Context, input io.Reader) error {
 func (i *importer) importLine(ctx context.Context, lineNumber int, line []byte) error {
 	parsed, err := parseLine(line)
 	table := cmp.Or(i.options.Table, parsed.table)
-	parsed.table = table
+	parsed.table, parsed.lineNumber = table, lineNumber
 	switch {
 	case i.isUTF16 && bytes.Contains(line, []byte("\ufffd")):
 		// The UTF-16 decoder replaces invalid input with that character.
@@ -145,6 +145,5 @@ func (i *importer) importLine(ctx context.Context, lineNumber int, line []byte) 
 	i.batch.rows = append(i.batch.rows, parsed)
 	i.batch.scope = scope
 	i.batch.byteCount += len(parsed.key) + len(parsed.value)
-	i.batch.lastLine = lineNumber
 	return nil
 }

@@ -29,6 +29,7 @@ type record[Field any] struct {
 
 // row is a parsed line. At most one of ttl and expiresAt is set.
 type row struct {
+	lineNumber int
 	table      string
 	key, value []byte
 	ttl        time.Duration
