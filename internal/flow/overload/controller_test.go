@@ -305,6 +305,21 @@ func TestLateInputIsABatchOnlyIfItArrivedAtOnce(t *testing.T) {
 	}
 }
 
+func TestLateInputRefusesAllOpenLoopsOfItsUserUntilInputIsTimely(t *testing.T) {
+	q := newQueueModel()
+	share := q.getShare()
+	assert.False(t, share.MustRefuse(2*longDelay, false))
+	assert.False(t, share.MustRefuse(longDelay, true))
+	assert.True(t, share.MustRefuse(longDelay+1, true))
+	assert.True(t, share.MustRefuse(0, true))
+	assert.False(t, share.MustRefuse(0, false))
+	assert.False(t, q.controller.GetShare("other").MustRefuse(0, true))
+	assert.False(t, share.MustRefuse(longDelay, true))
+	assert.True(t, share.MustRefuse(longDelay+1, true))
+	q.runLoad(sampleInterval, 0, capacity)
+	assert.False(t, share.MustRefuse(0, true))
+}
+
 func TestDebtShrinksTheWindowAndRefusesNoClosedLoop(t *testing.T) {
 	q := newQueueModel()
 	q.isClosedLoop = true

@@ -31,6 +31,9 @@ type Share struct {
 	timeouts       timeoutEstimate
 	// ageLimit is the time.Duration of timeouts at the last sample.
 	ageLimit atomic.Int64
+	// isInputLate says that the last open loop of this sample that has waited to be read did so for longDelay. It applies
+	// to those that never wait too, such as a new connection with a resent backlog, which would delay the others further.
+	isInputLate atomic.Bool
 	// refusesUntil is longDelay after the last refusal for overload.
 	refusesUntil host.Time
 }
@@ -93,6 +96,7 @@ func (s *Share) takeSample(now host.Time) {
 		s.rate += rateWeight * (rate - s.rate)
 		s.lastRate = rate
 	}
+	s.isInputLate.Store(false)
 	refusedCost := s.refusedCost.Swap(0)
 	if refusedCost > 0 {
 		s.refusesUntil = now + longDelay
@@ -147,8 +151,11 @@ func (s *Share) MustRefuse(inputDelay time.Duration, isOpenLoop bool) bool {
 	if inputDelay > time.Duration(s.ageLimit.Load()) || s.exceedsMemoryLimit(isOpenLoop) {
 		return true
 	}
+	if isLate := inputDelay > longDelay; isOpenLoop && inputDelay > 0 && isLate != s.isInputLate.Load() {
+		s.isInputLate.Store(isLate)
+	}
 	isWindowExceeded := s.isShedding.Load() && s.backlog.Load() >= s.window.Load()
-	return isOpenLoop && (inputDelay > longDelay || isWindowExceeded)
+	return isOpenLoop && (s.isInputLate.Load() || isWindowExceeded)
 }
 
 // exceedsMemoryLimit counts only the size of large requests against a closed loop. Pauses bound its number of requests, but

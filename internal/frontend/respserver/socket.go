@@ -60,7 +60,8 @@ type socket struct {
 	// hasInputEnded says that the reader has seen io.EOF. TLS reports that for a close_notify, which needs no FIN.
 	hasInputEnded bool
 	// prefix is input that has been read from descriptor but not parsed, of a connection that changes its process.
-	prefix []byte
+	prefix    []byte
+	readAhead readAhead
 
 	mutex sync.Mutex
 	// descriptor is -1 once closed. Only the reader changes it, and so may use it without mutex.
@@ -90,14 +91,23 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	if mode == readDrained {
 		return 0, syscall.EAGAIN
 	}
+	if mode == readMore && s.connection.inputDelay > 0 && !s.readingStopped.Load() && !s.isInterrupted.Load() {
+		if err = s.readAhead.fill(s.descriptor, len(buffer)); err != nil {
+			return 0, err
+		}
+	}
+	isReadAhead := len(s.readAhead.unread) > 0
 	defer func() {
 		s.readBytes += int64(count)
-		if mode != readBlocking && count < len(buffer) {
+		if mode != readBlocking && count < len(buffer) && !isReadAhead {
 			s.readMode = readDrained
 		} else if mode != readBlocking {
 			s.readMode = readMore
 		}
 	}()
+	if isReadAhead {
+		return s.readAhead.take(buffer), nil
+	}
 	if s.readingStopped.Load() {
 		return 0, errQuit
 	}
@@ -119,7 +129,12 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 		}
 		return count, err
 	}
-	count, err = nonblocking.ReadSocket(s.descriptor, buffer)
+	return readDescriptor(s.descriptor, buffer)
+}
+
+// readDescriptor fails with EAGAIN instead of waiting.
+func readDescriptor(descriptor int, buffer []byte) (int, error) {
+	count, err := nonblocking.ReadSocket(descriptor, buffer)
 	if count == 0 && err == nil {
 		err = io.EOF
 	}
