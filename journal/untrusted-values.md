@@ -31,3 +31,17 @@ decodes well, and a `RANGE` counted it as one byte. A reader decodes into a buff
 | A link has no gateway that paces new scope texts, and a pass of the sequencer counted only keys. So one batch of `AWAIT`s could have it compile 500 texts at once | Each request, and each byte compiled, counts toward the pass's budget |
 
 Streams, not users, take turns in the sequencer. So a user who opens many links gets more of a saturated leader.
+
+## Which links are decoded
+
+The fix of [F46](bugs/f46-undecodable-value.md) decoded every routed value again. On a quiet machine at 90,000 writes/s, the leader took 50 and 50 µs a write with that, and 42 and 41 without.
+
+| Option | Verdict |
+|---|---|
+| An error in place of the row's value in `RANGE` and `export` | Not built. Every interface and client would change for a row that no honest program writes |
+| Decode a sample | Not built. One value is enough to do the harm |
+| **Trust the cluster's router certificate** | Chosen. The node asks for a client certificate only if the handshake offers the protocol `quorate-router`, so other clients notice nothing |
+| **Trust a request without a user** | Chosen. The leader accepts it only in a cluster without users, where its sender may drop the table |
+
+A router with another certificate, or without TLS in a cluster with users, is checked as before. The sizes in the header are always checked.
+The common name must be `router`, because a company's authority also signs other servers' certificates.

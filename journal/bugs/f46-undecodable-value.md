@@ -23,3 +23,5 @@ No format changes. A node of 0.3.0 still accepts such a value, and a row that is
 
 **Tests.** `TestLeaderGetsNoUndecodableValueThatItWouldAccept`, and `TestDamagedValueIsRefused` in place of a test that expected the receipt.
 `TestStoredDamagedValueFailsOnlyTheReadsOfItsRow` in `tests/recovery` restores a backup in which 0.3.0 has stored such a value, and runs `verify`, `backup` and `export` on real processes.
+
+Since 0.5.0 the decoding is omitted [where it protects nobody](../untrusted-values.md#which-links-are-decoded).
