@@ -33,10 +33,10 @@ func (g *Gateway) GetNextBatchTime() host.Time { return g.stream.sentAt + g.getB
 // getPacingDeadline returns the time until which the queued calls wait. After a batch of paced calls they wait up to
 // twice as long, for the caller's next ones: two batches would otherwise leave in each interval.
 func (g *Gateway) getPacingDeadline(now host.Time) host.Time {
-	switch {
-	case g.pacedAt == now:
+	switch g.pacedAt {
+	case now:
 		return 0
-	case g.pacedAt == g.stream.sentAt:
+	case g.stream.sentAt:
 		return g.GetNextBatchTime() + g.getBatchInterval()
 	default:
 		return g.GetNextBatchTime()

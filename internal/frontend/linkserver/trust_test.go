@@ -69,7 +69,7 @@ func TestOnlyTheRouterCertificateSparesAUsersValuesTheDecoding(t *testing.T) {
 		client := respservertest.NewClient(t, tls.Client(respservertest.Dial(t, node).Conn, config))
 		require.Equal(t, "OK", client.RunInline("AUTH app secret"), name)
 		client.SendText(fmt.Sprintf("%s %s r\r\n", routerlink.CommandName, routerlink.Version))
-		_, err := client.Conn.Read(make([]byte, 1))
+		_, err := client.Read(make([]byte, 1))
 		require.NoError(t, err)
 		batch := forward.RequestBatch{Requests: []api.Request{newStoredWrite("t", []byte("\xff\x28\xb5\x2f\xfd\x20\x05damaged"))}}
 		client.SendText(string(routerlink.AppendMessage(nil, routerlink.KindBatch, 0, forward.EncodeRequests(&batch))))
