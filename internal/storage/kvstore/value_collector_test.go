@@ -303,6 +303,7 @@ func TestRowsStayRightInAnIndexThatIsTooSmall(t *testing.T) {
 	metrics, err := s.GetMetrics()
 	require.NoError(t, err)
 	require.Less(t, metrics.IndexedRowCount, uint64(churnKeyCount/3))
+	require.Equal(t, IndexState{IsFull: true}, s.GetIndexState())
 	require.NoError(t, s.Close())
 }
 
