@@ -18,7 +18,6 @@ import (
 
 const (
 	recordsPerBucket = cacheLineBytes / 8
-	bucketsPerPage   = pageBytes / cacheLineBytes
 	tagBits          = 20
 	idBits           = 64 - tagBits
 	idMask           = 1<<idBits - 1
@@ -29,8 +28,7 @@ const (
 
 type recordBucket [recordsPerBucket]atomic.Uint64
 
-// recordTable is a hash table in which a key has a choice of two buckets. They are in one page, because in a table of
-// gigabytes the translation of an address costs more than the load. Any number of goroutines may use it.
+// recordTable is a hash table in which a key has a choice of two buckets. Any number of goroutines may use it.
 type recordTable struct {
 	// buckets is unmapped when the table is unreachable.
 	buckets   []recordBucket
@@ -50,10 +48,9 @@ func (t *recordTable) getLoadPercent() float64 {
 
 func (t *recordTable) findBuckets(hash uint64) (buckets [2]*recordBucket, tag uint64) {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	first := scaleHash(hash, len(t.buckets))
-	pageStart := first &^ (bucketsPerPage - 1)
-	second := pageStart + scaleHash(hash*oddMultiplier, min(bucketsPerPage, len(t.buckets)-pageStart))
-	return [2]*recordBucket{&t.buckets[first], &t.buckets[second]}, hash << idBits
+	buckets[0] = &t.buckets[scaleHash(hash, len(t.buckets))]
+	buckets[1] = &t.buckets[scaleHash(hash*oddMultiplier, len(t.buckets))]
+	return buckets, hash << idBits
 }
 
 // findSlot returns the low bits of an ID, or 0. t may be nil.
