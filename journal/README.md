@@ -121,6 +121,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Cluster pinning](cluster-pinning.md) | An address proves nothing, so every connection checks the cluster ID first |
 | [Gateway probes](gateway-probes.md) | Leaving a lagging gateway in 100 ms; clients first collected on the leader |
 | [Change feed](change-feed.md) | Cursors that survive failover and merge |
+| [One memory budget](memory-budget.md) | Fixed shares and a gauge; two floods that still killed nodes; the index at 2 billion keys; the rebuild's rate |
 | [Replica reads](replica-reads.md) | The leader named its cold keys, each to one replica; why the value log has replaced that |
 | [Rebuild](rebuild.md) | Four connections, files kept across checkpoints, and why there is one source |
 | [A rebuild that ends caught up](rebuild-convergence.md) | Two holders of the log, a busy source, and key ranges from several replicas |
