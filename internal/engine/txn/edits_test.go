@@ -51,6 +51,7 @@ func (f *fixture) admitWrites(transactions ...[]api.Operation) (batches []*Batch
 // finishWrites runs jobs and passes until none is left, and commits the log. It returns the number of rounds of jobs.
 func (f *fixture) finishWrites() (roundCount int) {
 	for ; ; roundCount++ {
+		require.Less(f.t, roundCount, 1000, "an edit is repeated forever")
 		f.sequencer.SequenceReady(f.host.Time, f.queue, new(1<<30))
 		if f.host.RunPending(); f.queue.ready.Len() == 0 {
 			break
