@@ -87,10 +87,23 @@ It now takes the newest dictionary with which it has decoded any value of the ta
 - A conflict's cause names the number of a condition or operation, and no pointer, because it is logged and outlives the row.
 - A lost patch is resubmitted only if its key has no newer write. Its result is not retained, so a later lost write whose `IFVERSION` names it is skipped, unless the patch had an `IFVERSION` itself.
 
+## Through each interface
+
+`quorate bench interfaces --cases 'PATCH|FIELDS|^PUT, |^GET, '`, on 2 cores and tmpfs, gave these medians in ms. The command line's start takes about 40.
+
+| Request | RESP | HTTP | Go client | Command line |
+|---|---|---|---|---|
+| `PUT`, 200 B | 0.60 | 1.04 | 0.81 | 42 |
+| `PATCH`, 1 KiB | 0.70 | 0.97 | 0.85 | 41 |
+| `GET FIELDS`, 1 KiB | 0.46 | 0.69 | 0.48 | 38 |
+| `PUT`, 1 MiB | 20 | 16 | 14 | 96 |
+| `PATCH`, 1 MiB | 18 | 19 | 24 | 62 |
+| `GET FIELDS`, 1 MiB | 7.9 | 8.6 | 6.6 | 42 |
+
 ## Checks
 
 The simulator's oracle evaluates patches with `encoding/json`, on seeds from 300,000,000 on, so that recorded seeds replay as before. Its first 5,000 seeds had 4 failures, in the workload:
-it left a version in an operation that it had made unconditional, and the oracle then did not recognize the lost write.
+it left a version in an operation that it had made unconditional, and the oracle then did not recognize the lost write. After that fix, 4,000 seeds from 300,002,000 passed. Half of them have documents.
 
 In the fault suite, each patch copies the previous writer's ID and increments a count, so a patch of an outdated row shows in every later read. Its first run found [F484](bugs/f484-router-refuses-patches.md).
-The second, of 3 minutes on five nodes at 1,000 writes/s, had 15,233 applied patches, 6 losses and no violation.
+The second, of 3 minutes on five nodes at 1,000 writes/s, had 15,233 applied patches, 6 losses and no violation. A third, of 100 s after the changes for hot and large rows, had 8,419 and none.
