@@ -138,10 +138,10 @@ func (c *testCluster) requireFailure(expected string, arguments ...string) {
 	require.Contains(c.t, output, expected)
 }
 
-func requireConflict(t *testing.T, err error, operation int, reason string) *client.Error {
+func requireConflict(t *testing.T, err error, operation int, reason string) (message string) {
 	t.Helper()
 	var conflict *client.Error
 	require.ErrorAs(t, err, &conflict)
 	require.Equal(t, []any{client.ErrConflict, operation, reason}, []any{conflict.Code, conflict.Operation, conflict.Reason}, err)
-	return conflict
+	return conflict.Message
 }

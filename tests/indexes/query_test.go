@@ -147,7 +147,7 @@ func TestIndexesConstrainWrites(t *testing.T) {
 	c.requireCommit(newPut("secret", `{"reference":7001}`), newPut("b", `{"reference":2}`), newPut("c", "{}"), newPut("d", "{}"))
 
 	_, err := c.commit(newPut("e", "{}"), newPut("b", `{"reference":7.001e3}`))
-	require.NotRegexp(t, "secret|7001", requireConflict(t, err, 2, "duplicate").Message)
+	require.NotRegexp(t, "secret|7001", requireConflict(t, err, 2, "duplicate"))
 	_, err = c.commit(newPut("secret", `{"reference":2}`), newPut("b", `{"reference":7001}`))
 	requireConflict(t, err, 1, "duplicate")
 	c.requireCommit(newPut("secret", "{}"), newPut("b", `{"reference":7001}`), newPut("secret", `{"reference":2}`))

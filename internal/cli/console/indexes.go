@@ -46,9 +46,10 @@ func (c *Console) PrintIndexes(statuses []client.IndexStatus) error {
 		r.addRow("TABLE", "INDEX", "FIELDS", "UNIQUE", "STATE")
 		for _, status := range statuses {
 			state := status.State
-			if state == api.IndexBuilding {
+			switch state {
+			case api.IndexBuilding:
 				state += fmt.Sprintf(" (%s rows, about %d%%)", humanize.Comma(int64(status.ScannedRows)), status.ProgressPercent)
-			} else if state == api.IndexFailed {
+			case api.IndexFailed:
 				state += ": " + status.Error
 			}
 			r.addRow(status.Table, status.Name, strings.Join(status.Fields, " "), status.Unique, state)

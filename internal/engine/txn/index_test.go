@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +24,40 @@ func (f *fixture) addIndexes(indexes ...metadata.Index) {
 		state.NextTable++
 	}
 	f.sequencer.SetState(&state, nil)
+}
+
+func TestWriteMaintainsAnIndexThatFollowsItsPrefetch(t *testing.T) {
+	f := newDocumentFixture(t)
+	f.write(newDocumentPut("k", 1, 0))
+	f.applyAll()
+	batch := f.prefetch(api.Request{Operations: []api.Operation{newDocumentPut("k", 2, 0)}})
+	f.addIndexes(metadata.Index{Fields: []string{"/n"}})
+	f.sequencer.Admit(f.host.Time, f.queue, batch, new(1<<30))
+	f.finishWrites()
+
+	writes := f.entries[len(f.entries)-1].Writes
+	require.Len(t, writes, 3)
+	require.True(t, writes[1].IsIndexEntry && writes[1].Delete, "expected the removal of the old row's entry")
+	require.True(t, writes[2].IsIndexEntry && !writes[2].Delete, "expected the new row's entry")
+}
+
+func TestUniqueValueFollowsTheWritesAfterItsPrefetch(t *testing.T) {
+	f := newDocumentFixture(t)
+	f.addIndexes(metadata.Index{Fields: []string{"/n"}, IsUnique: true})
+	f.write(newDocumentPut("owner", 1, 0))
+	f.applyAll()
+	f.admitWrites([]api.Operation{newDocumentPut("owner", 2, 0)}, []api.Operation{newDocumentPut("successor", 1, 0)},
+		[]api.Operation{newDocumentPut("duplicate", 2, 0)})
+	require.Empty(t, f.responses, "the conflict must wait for the write that causes it")
+	f.finishWrites()
+	responses := slices.SortedFunc(slices.Values(f.responses), func(left, right *api.Response) int {
+		return cmp.Compare(left.Tag, right.Tag)
+	})
+	require.Len(t, responses, 3)
+	require.Nil(t, responses[0].Error)
+	require.Nil(t, responses[1].Error)
+	require.NotNil(t, responses[2].Error)
+	require.Equal(t, api.ConflictDuplicate, responses[2].Error.Conflict.Reason)
 }
 
 // BenchmarkIndexedWrites changes bookings of 1 KiB in a table with three indexes, and in one with none.

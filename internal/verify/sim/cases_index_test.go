@@ -100,20 +100,25 @@ func TestRemovalDuringABuildKeepsTheEntryOfAnotherRow(t *testing.T) {
 	require.Len(t, s.queryKeys("bookings", "reference"), 200)
 }
 
-// The build reads a row of a write that then aborts, and a duplicate that only this write has.
+// The build reads a row of a write that then aborts. For a unique index, it also reads that write's entry.
 func TestBuildRestartsWhenAWriteThatItHasReadAborts(t *testing.T) {
-	s := newScenario(t, threeByThree)
-	s.commitWrite("majority", newReferencePut("bookings", "k", 1))
-	leader := s.findLeader()
-	leader.setStalled(true, host.QueueBulk)
-	s.createIndex("bookings", "reference")
-	s.killNodes("c3")
-	aborted := s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=150ms)", newReferencePut("bookings", "k", 2)))
-	s.runFor(10 * time.Millisecond)
-	leader.setStalled(false, host.QueueBulk)
-	s.requireError(api.CodeAborted, aborted)
-	require.Positive(t, s.eventCounts["index_build_row_changed"])
-	require.Equal(t, []string{"k"}, s.queryKeys("bookings", "reference"))
+	for _, name := range []string{"status", "reference"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.commitWrite("majority", newPut("bookings", "k", `{"group":1,"reference":1}`))
+			leader := s.findLeader()
+			leader.setStalled(true, host.QueueBulk)
+			s.createIndex("bookings", name)
+			s.killNodes("c3")
+			put := newPut("bookings", "k", `{"group":2,"reference":2}`)
+			aborted := s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=150ms)", put))
+			s.runFor(10 * time.Millisecond)
+			leader.setStalled(false, host.QueueBulk)
+			s.requireError(api.CodeAborted, aborted)
+			require.Positive(t, s.eventCounts["index_build_row_changed"])
+			require.Equal(t, []string{"k"}, s.queryKeys("bookings", name))
+		})
+	}
 }
 
 func TestDuplicateOfAWriteThatAbortsIsNoConflict(t *testing.T) {
