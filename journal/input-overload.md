@@ -18,6 +18,7 @@ in their sockets and share those calls. With 4,000 connections that are read onc
 | An open loop's request that has waited for 1 s is refused. That needs no state: refusing is faster than serving, so the wait settles at the limit | Nothing could refuse unread input |
 | A refusal is formatted in advance, and consecutive ones share a buffer. It takes 0.5 µs for 1 KB, without an allocation | A command, a copy, a hash, a pass through the loop and `fmt` for each. `Call.IsShed` is gone |
 | A connection stays in the poller if its input is large only because it has waited | A goroutine for each connection with a full buffer |
+| Late input under TLS is read 16 KiB at a time, and a user's lateness also refuses its open loops that have a goroutine | A system call for each record; a resent backlog that never waited, and so was admitted whole |
 | While a server refuses, a connection without TLS takes a handshake's turn | Every dial was served at once, in order of arrival |
 
 The price is latency during such an overload: an open loop's successes and refusals both take about 1 s. A lower limit would refuse the backlog of a short pause of the process, and would raise the sockets' share.
@@ -45,6 +46,9 @@ The price is latency during such an overload: an open loop's successes and refus
   | Refusals of held requests count as refusing too | 63 | 9,000 |
 
   The first row's first run also had a stall of 1 s. Learning such a timeout still takes 1 to 2 s.
+- **Refusals under TLS were too slow.** On a quiet machine, goodput was 74% with TLS against 163% without. The wait overshoots its limit by the time that it takes to refuse all late input. Past the clients' timeout,
+  they reconnect, and their resent backlogs take the core. With the router on the nodes' core, at seven times the capacity, reading ahead and sharing the lateness raised the goodput from 111% to 126% (one run each; they were not
+  measured apart). At ten times it was 84%, with 293 reconnections and a recovery in 1.5 s. So the design still has a limit: the rate at which one core decrypts and refuses.
 - **Too few cores for the generator hide the bug.** With one core, `quorate bench` offers only 45,000 requests a second, with which the unchanged router kept up. Check its scheduling delay.
 
 ## Measurements
@@ -60,3 +64,13 @@ a closed loop with one request in each read.
 | The same | 12,000 | 13,000, assumed | 199 | 0.9 s | 422 |
 
 Closed loops through the router got no refusal: 14,000 connections of depth 1, 4,000 of depth 8, and 4 or 100 of depth 1,000.
+
+A quiet machine, at 2fc431fe, before the changes for TLS: two cores for the nodes, one for the router, and four for the generators. 4,000 connections offer five times the capacity for 30 s, one run each.
+
+| Clients connect to | Capacity | Goodput, % | Recovery, s | That process, MiB |
+|---|---|---|---|---|
+| A router | 20,900 | 163 | 0.8 | 412 |
+| A router, with TLS and a login | 24,400 | 74 | 0.7 | 421 |
+| A replica | 32,100 | 161 | 1.5 | 2,655, with its store |
+
+In the first row, another client of the same user sent 50 writes a second, and had successes in every second. The pools of [F69](bugs/f69-overload-sustains-itself.md) are measured in that file.

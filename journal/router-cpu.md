@@ -51,3 +51,14 @@ Steal was 13 to 25%, so totals varied from 54 to 63 µs for one build. The gains
 
 It adds about 15% (78 against 65 to 68 µs, one run each). AES takes only 2.2% of the total. About 7% are misses on the seven objects of a `tls.Conn` that a request and its reply touch, which only another TLS library could merge.
 The largest part that was the router's own, 0.8% for comparing the connection's user, went with the third change above.
+
+## Totals
+
+A quiet machine, a router on two cores, 10,000 connections and 15,000 writes/s, alternated. The second build also has the router's shared gateway and the leader's changes of the same days.
+
+| Build | µs per write | With TLS and a login |
+|---|---|---|
+| 29a3bb64 | 54.2, 52.1, 52.6 | 60.6, 59.6 |
+| 2fc431fe | 53.4, 47.4, 51.4 | 57.9, 52.1 |
+
+The gain of about 2 µs is within the spread of the runs, and agrees with the shares above. The rest of the way to 40 needs fewer sockets per request, or clients on other machines.

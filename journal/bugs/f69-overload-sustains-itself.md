@@ -1,6 +1,6 @@
 # F69: an overload can sustain itself
 
-**Open.** Found by the project's model-written benchmark with go-redis, which is `tests/stockclients/overload` at bbe9588a.
+**Partly fixed** in 0.5.0; see the end. Found by the project's model-written benchmark with go-redis, which is `tests/stockclients/overload` at bbe9588a.
 
 **How it shows.** Clients that time out, redial and resend keep goodput low after a stall, although the offered load is 70% of the capacity.
 
@@ -16,5 +16,17 @@ Not built: a socket filter that drops the SYNs of addresses with a long queue, a
 Seconds below 95% recurred until 43 to 46 s, and each run had 63,000 to 106,000 errors. Of four such runs on a machine with a load average above 100, one recovered, after 27 s.
 The second shape recovered after 1 to 6 s in five runs on a core of its own. It collapsed on the core that also took the machine's disk interrupts, where the load no longer fitted; a profile there had 6% of the samples in parsing transactions, so refusing them earlier would gain little.
 
-**Test.** The expected failures are the `F69` cases of `tests/knownbugs/run`. They now use [the one load generator](../load-generator.md#one-generator). With go-redis, in one run each, at a load average of about 100 on 32 cores, neither shape recovered within 10 s of a stall of 1 s, with 5,350 and 1,225 errors.
-Without the stall, the first had no error. The second collapsed then too, so on a busy machine that case does not isolate its trigger.
+**What 0.5.0 changed.** A server now [finishes admitted work first, refuses late input cheaply, and paces new connections while it refuses](../input-overload.md). These runs have a stall of 1 s at 70% of the capacity.
+Those marked * were on a machine with 50% steal, and before the pacing.
+
+| Clients | 29a3bb64: recovery, s | Afterwards |
+|---|---|---|
+| `tests/knownbugs/check-overload tls 6000 1s 5000` | None*, 9* | 0*, 2*, 0*, 0, 3, 2, with 95 to 100% successes |
+| go-redis, 6,000 TLS connections | None*, 7 | 6*, none*, 6, 9, none |
+| `check-overload direct 2000 250ms 3000 --extra-puts 127` | None*, 5* | 1*, none*, 2*, 8, 6, 8, and 1 on a shared machine |
+| go-redis, large transactions at a node | 1 | 9*, 1 |
+
+**Still open.** With go-redis, 6,000 TLS connections recover no sooner than before, although at a load that is a fifth to two fifths higher, since the measured capacity rose. One core opens 1,200 connections a second, and the
+load leaves it 30%, so they cannot all return within 5 s. Only answering before the first timeout would avoid the handshakes, and no protocol tells the server that timeout. The third row's late recoveries were not diagnosed.
+
+**Test.** The third row is the expected failure of `tests/knownbugs/run`. The first no longer shows the bug, and depends on the machine's speed, so it is a benchmark now. The regression tests are those of [F310](f310-overload-stops-all-writes.md).
