@@ -33,7 +33,9 @@ const (
 
 var (
 	errLoginOverload = api.NewOverloadError("too many authentication attempts; retry later")
-	errInvalidLogin  = api.Errorf(api.CodeNoAuth, "invalid user name or password")
+	// errEndedLogin is no denial: the node that accepted the password may have known only its former hash.
+	errEndedLogin   = api.Errorf(api.CodeRefused, "the user has changed during the login; repeat it").WithReason(api.ErrorBehind)
+	errInvalidLogin = api.Errorf(api.CodeNoAuth, "invalid user name or password")
 )
 
 // authenticate returns an identity that is valid in the service's state.
@@ -99,7 +101,7 @@ func (r *Router) openLogin(ctx context.Context, given credentials) (*login, erro
 	}
 	r.runOnLoop(func() { l = r.addLogin(l) })
 	if l == nil {
-		return nil, errInvalidLogin
+		return nil, errEndedLogin
 	}
 	return l, nil
 }
