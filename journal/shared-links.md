@@ -63,4 +63,52 @@ With the released binary, 20 users and 300 writes/s through two routers, a clust
 
 ## Measurements
 
-See below.
+All processes ran on four cores of a shared machine, with other load and up to 20% steal, on tmpfs and without TLS. Each figure is one run, so only large ratios count. "Before" is 4ab1e67b.
+
+Three nodes on two cores, and the routers on the other two. Each user has an idle connection to each router.
+
+| Routers by users | Idle leader, cores: before | After | Idle routers, cores: before | After | p99 at 500 writes/s, ms: before | After |
+|---|---|---|---|---|---|---|
+| 200 by 1 | 0.35 | 0.08; 0.15 | 1.44 | 0.65; 1.04 | 32 | 25; 116 |
+| 200 by 20 | Not repeated | 0.09 | | 0.64 | | 3 |
+| 20 by 100 | 0.47, with 19% of the logins failed | 0.04; 0.06 | 1.87 | 0.09; 0.20 | 1,192, and 2 elections | 4; 27, and 1 election |
+
+The second figures are from a run at a load average of about 100 on 32 cores. I did not find the cause of its election.
+The first row is the gain of fewer probes alone. An idle gateway probes every 2.5 s instead of every 250 ms, the link to the leader asks for a status every 8 s and sends no probe, and a router without local reads measures its nodes every 8 s.
+The active node's status is still fetched every 250 ms, because it carries the contact.
+
+The longest gap between two writes, at 300 writes/s through two routers, with 1,003 tables:
+
+| | Before, with 100 users | After, with 1,000 users |
+|---|---|---|
+| No event | 46 ms | 24 ms |
+| A new table | 17 s | 27 ms |
+| A new dictionary | 6 s | 27 ms |
+| A switchover | 21 s | 78 ms |
+
+In the runs with 1,000 users, the first two cases had only about 480 and 950 of them logged in. A first login takes one bcrypt, and a node computes one at a time, so all 1,000 took 90 s.
+
+A restart of all nine nodes, at 300 writes/s. The second row is the gain of shared links alone, and is what a cluster gets before `finalize`.
+
+| | Failed writes | Longest gap |
+|---|---|---|
+| 1 user | 0 | 0.8 s |
+| 100 users, without tokens | 1,426 | 13 s |
+| 100 users, with tokens | 0 | 1.3 s |
+
+**What sharing costs.** One user floods a router, and another sends one write at a time through it. The second user had no error. Its p50 and p99, in ms:
+
+| The flood | Before | After |
+|---|---|---|
+| None | 1.1, 5.0 | 1.0, 3.1 |
+| 100,000 small writes/s from 1,000 connections | 9.8, 26 | 12, 24 |
+| Writes of 500 KB | 1.7, 11 | 1.1, 7.7 |
+| Reads of 500 KB | 1.5, 5.9 | 1.7, 5.5 |
+
+At 8,000 writes/s, 100 users cost the same as one: 0.82 against 0.80 cores on the leader, and 0.36 on the router, with a p99 under 4 ms.
+
+**4,096 users.** With two rights each, the control state has about 0.9 MB in a backup's manifest. Idle control traffic stayed at 17 kB/s, and a change of one user at about 480 bytes and 10 ms, because Raft carries commands.
+A wiped node had rejoined after 0.5 s. A node finds a user by a binary search, so the users are sorted from cluster version 5 on.
+The cost is the archive's history: each node keeps the last 1,024 catalogs until its log is trimmed, which took 212 MiB after the users had been created one by one. Just after that, an idle data node used 0.15 to 0.19 cores instead of 0.06 to 0.09; I did not profile it.
+
+**Not simulated.** The simulator's routers use the gateway without sessions. The report by user has a directed test, and tests on real processes.
