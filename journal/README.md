@@ -111,7 +111,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Strict JSON](strict-json.md) | Null and repeated fields are errors; a test derived from the OpenAPI file |
 | [Expiry in exports, and holds](export-expiry.md) | Absolute times by the cluster's clock; why a hold has no TTL |
 | [The router as gateway](router-gateway.md) | Batches straight to the leader, without trusting the application's machine |
-| [Shared links](shared-links.md) | One gateway and one catalog for all users of a router; tokens instead of hashes |
+| [Shared links](multiplexed-links.md) | One gateway and one catalog for all users of a router; tokens instead of hashes |
 | [HTTP through a router](router-http.md) | A gate for unauthenticated requests, and a node's handler after a login |
 | [Router takeover](router-takeover.md) | Sockets move to the new process, because two libraries fail on any close |
 | [Two passwords](two-passwords.md) | An identity is a user with one hash, in routers too |

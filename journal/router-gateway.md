@@ -3,7 +3,7 @@
 **Problem.** The [first router](router.md) sent each user's commands through one replica. That replica's failure stalled every write, each command was parsed twice,
 and its routes, retirement and recovery were a second gateway outside the simulator.
 
-[Shared links](shared-links.md) have since replaced the gateway and the links for each user.
+[Shared links](multiplexed-links.md) have since replaced the gateway and the links for each user.
 
 **Decision.** The router runs one `gateway.Gateway` for each logged-in user, over that user's connection to the leader's client port.
 

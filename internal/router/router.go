@@ -5,7 +5,7 @@
 //
 // It runs a node's RESP server and service, on a backend of its own. It has no credentials and no files, and
 // holds nothing that outlives its clients' connections. All users share its gateway and its links, on which each login is a
-// session. See journal/router.md and journal/shared-links.md.
+// session. See journal/router.md and journal/multiplexed-links.md.
 package router
 
 import (

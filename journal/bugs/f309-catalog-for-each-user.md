@@ -4,6 +4,6 @@
 
 **Cause.** Each node sent the whole catalog on each user's links, and the router merged all users' tables for each copy. That is users squared times tables.
 
-**Fix.** [One catalog for each router](../shared-links.md#one-catalog), which changes by deltas.
+**Fix.** [One catalog for each router](../multiplexed-links.md#one-catalog), which changes by deltas.
 
 **Test.** `TestUpdatesKeepExactlyTheCatalogOfTheSessions` in `internal/frontend/linkserver` bounds the size of each update.

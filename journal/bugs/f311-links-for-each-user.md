@@ -4,6 +4,6 @@
 
 **Cause.** Each pair of router and user had its own gateway, four links, status queries and probes.
 
-**Fix.** [Shared links](../shared-links.md), fewer probes while idle, and a limit of 4,096 users.
+**Fix.** [Shared links](../multiplexed-links.md), fewer probes while idle, and a limit of 4,096 users.
 
 **Tests.** `TestUsersShareTheLinksAndKeepTheirOwnIDsAcrossARestart` in `tests/router`, and `TestUserLimitAndOrderFollowTheClusterVersion` in `internal/metadata`.

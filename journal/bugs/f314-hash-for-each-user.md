@@ -4,6 +4,6 @@
 
 **Cause.** A node keeps verified passwords only in memory, and runs one bcrypt at a time. The routers logged in again for every user.
 
-**Fix.** Routers reopen their sessions with [tokens](../shared-links.md#sessions-without-a-hash). A client that connects to a node itself, or a router that has restarted too, still needs one hash for each user.
+**Fix.** Routers reopen their sessions with [tokens](../multiplexed-links.md#sessions-without-a-hash). A client that connects to a node itself, or a router that has restarted too, still needs one hash for each user.
 
 **Test.** `TestTokenReplacesTheSlowHashOnlyForItsPasswordAndKey` in `internal/metadata/auth`.

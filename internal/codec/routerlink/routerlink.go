@@ -1,6 +1,6 @@
 // Package routerlink defines the protocol between a router and a data node. A link is a client connection that has sent
 // ROUTER. It carries a session for each login of the router's clients, and each request has the rights of its session.
-// So a router needs no credentials of its own, and one link serves all of its users. See journal/shared-links.md.
+// So a router needs no credentials of its own, and one link serves all of its users. See journal/multiplexed-links.md.
 //
 //	ROUTER max_cluster_version router_id release SHARED      answered with +OK, after which both sides send only messages
 //	message = length:u32 kind tag:u64 body[length]

@@ -11,7 +11,7 @@ import (
 
 // A token certifies that a password matches a hash, so a node that has not seen the password can skip the slow hash.
 // It is an HMAC of both under metadata.State.TokenKey. It is useless without the password, and ends with the hash, so it
-// needs no expiry and no revocation of its own. See journal/shared-links.md.
+// needs no expiry and no revocation of its own. See journal/multiplexed-links.md.
 
 // ErrUnknownLogin says that a state lacks the password hash of a login: it has ended, or the state precedes it.
 var ErrUnknownLogin = errors.New("the user has no password with the login's credential")
