@@ -26,8 +26,11 @@ type listedPackage struct {
 }
 
 func listPackages(t *testing.T) map[string]listedPackage {
-	output, err := runGo(t.Context(), "list", "-export", "-deps", "-json=ImportPath,Dir,Export,GoFiles",
-		internalImportPath+"/verify/sim")
+	arguments := []string{"list", "-export", "-deps", "-json=ImportPath,Dir,Export,GoFiles"}
+	for _, name := range testedPackages {
+		arguments = append(arguments, path.Join(internalImportPath, name))
+	}
+	output, err := runGo(t.Context(), arguments...)
 	require.NoError(t, err)
 	packages := map[string]listedPackage{}
 	for decoder := json.NewDecoder(bytes.NewReader(output)); decoder.More(); {
@@ -50,7 +53,7 @@ func TestEveryMutationAppliesAndCompiles(t *testing.T) {
 			mutated, err := m.mutateSource()
 			require.NoError(t, err)
 			listed := packages[path.Join(internalImportPath, path.Dir(m.file))]
-			require.Contains(t, listed.GoFiles, path.Base(m.file), "the simulator is not built from this file")
+			require.Contains(t, listed.GoFiles, path.Base(m.file), "none of testedPackages is built from this file")
 			sources := map[string]any{path.Base(m.file): mutated} // The parser reads the other files itself.
 			var files []*ast.File
 			for _, name := range listed.GoFiles {
