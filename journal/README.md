@@ -69,6 +69,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Store write path](store-write-path.md) | A write buffer and separate values in front of Pebble |
 | [Value log](value-log.md) | Stable record IDs behind Pebble, and an index that is only a cache |
 | [Converting to the value log](value-log-conversion.md) | Old rows pass through the write buffer again; why blob files stay until `upgrade finalize` |
+| [The value log's steady state](value-log-steady-state.md) | Garbage limits that follow the disk, and where a write's CPU and bytes go |
 | [Scans of the value log](value-log-scans.md) | A block for each sorted run, instead of larger pointers |
 | [Batched reads](batched-reads.md) | The size of a batch matters more than io_uring |
 | [Slow requests](slow-requests.md) | One slow read delays no other connection |

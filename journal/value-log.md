@@ -86,12 +86,7 @@ I had expected no gain here. The slowest 1% spent 2 to 4 ms in `prefetch` agains
 The steal was unequal, and only the third pair is a fair one. The default layout's run with 10% steal refused 288,276 writes after the failover; I did not diagnose that, or run 0.4.0 under as much steal.
 The runs with the value log took 35 to 40 s longer, presumably in the checks that scan all rows, and the first reached the limit of 190 s after its checks had passed.
 
-## Before it can be the default
+## As the only layout
 
-| | |
-|---|---|
-| A run in which the garbage reaches its limit | No run has shown the steady cost of collection, or that one goroutine's census keeps up at 100 GB of keys. The collector applies no backpressure |
-| One memory budget | The index, the block indexes and the census's filter come on top of caches that were sized without them |
-| Converting old rows | A row moves only when it is next written. The others stay readable, at the old cost |
-| Faster scans | A version beside the pointer would let an incremental backup skip unchanged rows, and a checksum beside it would let a digest read no record |
-| Hints | They stay until the leader has made its own reads at the full rate |
+Five things were missing before it could replace the blob layout. Each now has its entry: [the steady state](value-log-steady-state.md), [the memory budget](memory-budget.md),
+[the conversion of old rows](value-log-conversion.md), [faster scans](value-log-scans.md), and [the end of the hints](replica-reads.md).

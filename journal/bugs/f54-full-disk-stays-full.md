@@ -51,3 +51,4 @@ Both end when space is added. The expected failures are `TestKnownBugF54…` in 
 
 - A start waits if the disk has no free byte, no ballast and no spare segment. Pebble needs a new manifest to open for writing, and the node has nothing else that it may delete.
 - A store without room for one compaction cannot free its garbage, because Pebble needs new files to drop old ones. No fix was tried. The reserve keeps that room unless it is smaller than a compaction, or another program takes it.
+  With the value log this is narrower: a file without live rows is freed with no space at all, also while a flush is blocked (F425), and any other needs room for its own live rows, at most one write buffer.
