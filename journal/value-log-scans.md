@@ -33,3 +33,5 @@ A scan now also says how many rows or bytes it expects. A range of 100 rows used
 - **A short range gained nothing measurable.** It is 100 random reads, and this disk serves about 50,000 a second however they are batched. Only a layout in key order would change that.
 - **The cache must have a page for each run.** With 12,000 drains and 4,096 pages, a scan was as slow as before. So its size follows the index's, and is 500 MB at 2 billion rows: room for 120,000 runs.
   A store that received random keys slowly for years, and never replaced them, has more. Rewriting such rows in key order, as [the conversion](value-log-conversion.md) does, would fix that, and is not built.
+- **Thousands of files cost more than the table shows.** With 4,700 files and a cache that was large enough, a scan made 140,000 rows/s at 6.3 µs each, on saturated cores.
+  A quarter of that opened files, of which 833 could stay open; much of the rest looked like misses of the CPU's caches. I have no quiet run of that case.

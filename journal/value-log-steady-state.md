@@ -24,10 +24,10 @@ The live rows take 2.2 GB and their keys 0.6. Each run had 30 to 35 million writ
 | **Half of the live bytes** | Large | 4.6 to 5.0 | 846 to 1,030 | 8 |
 
 The space levelled off in each, and the census kept up, on one goroutine. Half was chosen because the limit now follows the disk: a node uses space only if it has it. A rebuild copies about 10% more.
-**The mean of 930 bytes misses 900.** Pebble writes about 515 of them, the append 250, and the copies the rest.
+**The mean of 930 bytes misses 900.** In the first row Pebble wrote about 515 of them, and appends and copies shared the rest.
 
 On real processes, one node on a tmpfs of 1,600 MiB held 0.6 GB of rows under uniform overwrites of 96,000 a second for 50 s. It used 1,211 to 1,281 MiB throughout, its pressure was 0.27 to 0.59, and no write was refused.
-TIGHT3
+On 1,150 MiB it used 930 to 1,000, the garbage stayed below a fifth of the live bytes, and the pressure slowed the writes to 26,000 a second, on cores that also ran other tests. Again none was refused.
 
 ## CPU
 
@@ -37,7 +37,7 @@ On a quiet machine, with 37-byte keys; three runs of three intervals each. The f
 |---|---|---|
 | tmpfs, 3.2 million rows, buffer of 8 MiB; stands for 100 million | 6.1 to 8.3; 505 to 672, at 170,000/s | 5.9 to 6.7; 505 to 659, at 250,000/s |
 | The same with 64 MiB; stands for 13 million | | 3.6 to 5.8; 313 to 540 |
-| Disk, 480 MiB of memory, 16 MiB, 90,000/s, before the garbage's limit | 8.8 to 10.5 beside 20,000 reads/s | 8.7 to 11.7 beside those, before the last two changes below; 7.5 to 8.3 beside 5,000 |
+| Disk, 480 MiB of memory, 16 MiB, 90,000/s, before the garbage's limit | 8.8 to 10.5 beside 20,000 reads/s | 8.7 to 11.7 beside those, before the changes to L0 and the census below; 7.5 to 8.3 beside 5,000 |
 
 So 8 µs is met up to about 100 million rows. The model of 2 billion took 12.4 to 16.6 µs on busy cores, and has not run on quiet ones. It has one more level, so I expect 8 to 9.
 
@@ -49,9 +49,9 @@ Only a store that keeps no ordered key for an overwrite would go much lower.
 |---|---|
 | Random deletes no longer start Pebble's compactions of dense tombstones | With 23-byte keys, 12.6 to 9.4 µs and 700 to 540 bytes, on busy cores. None with 37-byte keys, whose blocks never reached the threshold |
 | No blob files for the blocks of request records | **A loss** of 30 to 50 bytes, and no CPU. It lets the next release delete the code that writes them |
-| L0 is compacted at 12 to 14 flushes instead of 10 | At 16, about 0.4 µs and 50 bytes. More runs slow the reads of small rows, so I took half of that |
-| A census after half of the live bytes | From 6.9 to 8.5 µs to the table's 5.9 to 6.7, together with the previous row and a higher rate; 90 bytes in the model |
-| A drain prefetches its keys; the census searches a flat array | Together 0.3 µs in the profile; not measured alone |
+| L0 is compacted at 12 to 14 flushes instead of 10 | At 16, about 0.4 µs and 40 bytes. More runs slow the reads of small rows, so I took half of that |
+| A census after half of the live bytes | From 6.9 to 8.5 µs to the table's 5.9 to 6.7, together with the previous row and a higher rate; 75 bytes in the model |
+| A drain prefetches its keys; the census searches a flat array | Not measured. The two had taken 0.3 µs in the profile |
 | The level sizes of 0.4.0 for all stores, which would have spared a switch | Rejected: 1.3 µs and 60 bytes more |
 
 ## Cold reads

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -87,7 +88,8 @@ func (w *fileWriter) finishFile(end uint64) error {
 	}
 	w.info.end = end
 	if w.finishBlock(); w.info.recordCount > 0 {
-		w.writeBytes(appendChecksum(binary.LittleEndian.AppendUint32(w.index, uint32(len(w.index)/entryBytes)), w.info.first))
+		// vfs.File.Write may change its argument, and setIndex still needs the entries.
+		w.writeBytes(appendChecksum(binary.LittleEndian.AppendUint32(slices.Clone(w.index), uint32(len(w.index)/entryBytes)), w.info.first))
 	}
 	if w.err == nil {
 		w.err = w.output.Sync()
