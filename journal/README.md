@@ -76,6 +76,9 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Store reads](store-reads.md) | The row cache, and request records in blocks |
 | [Request index](request-index.md) | 96 million request IDs in under 500 MB |
 | [Gateway reads](gateway-reads.md) | Gateways make the leader's cold reads when it asks; the first variant collapsed on large data |
+| [One rule for batches](batching-rule.md) | Why one batch in flight lost to four; what 200 routers need; why the windows stay |
+| [Direct replies](direct-replies.md) | A writer for each router's link, parked streams, and frames encoded outside the loop |
+| [Reads by frames](reads-by-frames.md) | A confirmed frame replaces the query for a read's epoch |
 | [The leader's loop](leader-loop.md) | Batches are prepared where they arrive, which halves the loop's time per write |
 | [Value compression](value-compression.md) | Once per value, at the gateway, with trained dictionaries |
 | [Small values](small-value-encoder.md) | A Zstandard encoder with a small hash table and fixed entropy tables |

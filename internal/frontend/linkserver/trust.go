@@ -10,7 +10,7 @@ import (
 )
 
 // A stored value that fails to decode makes every RANGE over its row fail. Decoding each value to prevent that takes a
-// fifth of the leader's CPU time, so a node omits it where it protects nobody:
+// sixth of the leader's CPU time, so a node omits it where it protects nobody:
 //
 //   - The link belongs to a router with the cluster's router certificate. That router has compressed the value itself, as
 //     a node's gateway does, and its clients trust it with their passwords.
