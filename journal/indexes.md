@@ -58,17 +58,27 @@ Real nodes with three indexes took 27,500 patches/s, 11,700 on one row, and 12,9
 
 A replica reads without a snapshot too, and declines if a row is newer than the range that named it. `COUNT` reads no rows. `SUM` and `FIELDS` run in the front end, so they cost the leader nothing beyond the rows.
 
-| Median at 1,000,000 rows | `GET` | `QUERY` of 20 rows | `RANGE` of 20 | `COUNT` |
+| Three nodes, median at 1,000,000 rows | `GET` | `QUERY` of 20 rows | `RANGE` of 20 | `COUNT` |
 |---|---|---|---|---|
 | Linearizable | 453 µs | 863 µs (1.9 times) | 704 µs | 486 µs |
 | `STALE` | 394 µs | 692 µs (1.8 times) | | |
 
-A wrong guess: the gateway's first byte limit for a reply suited a `GET`, so over HTTP 20 of 20 such queries were deferred and ran twice. A query now starts with a limit that follows its `LIMIT`.
+The ratio depends on the fixed cost of a `GET`. **On a single node it missed the goal of three times**, in runs that lost more than half of their processor time to other machines:
+
+| Single node, medians of two runs | `GET` | `QUERY` of 20 rows | `RANGE` of 20 | `COUNT` |
+|---|---|---|---|---|
+| 1,600 rows | 164 and 306 µs | 1,219 and 1,231 µs | 1,091 and 1,009 µs | 320 and 235 µs |
+| 3,700,000 rows | 195 and 358 µs | 2,307 and 2,061 µs | 1,945 and 1,929 µs | 914 and 486 µs |
+
+A query costs 1.1 to 1.2 times a `RANGE` of the same 22 KB, so the remainder is the cost of rows, not of the index. In the small table it took twice a `GET`'s processor time on the node, and three times in the client.
+In the large one the node's profile was the index's range 24%, the rows 23%, and decompressing and sending them 19%. No single function stood out.
+
+A wrong guess: the gateway's first byte limit for a reply suited a `GET`, so over HTTP 20 of 20 such queries were deferred and ran twice. A query now starts with a limit that follows its `LIMIT`, and none of 20 is deferred.
 
 ## The build
 
 Without clients, and before pacing, 1,000,000 rows took 4.06 s for two fields (246,000 rows/s), 4.25 s for a unique index, and 13.5 s for an array of five elements (370,000 entries/s).
-The profile was validation 29%, decompression 23% and the scan 17%.
+The profile was validation 29%, decompression 23% and the scan 17%. With pacing, a single node took 21.8 s for 3,700,000 rows (170,000 rows/s).
 
 These builds of 400,000 rows ran beside 2,000 writes/s. The machine's load changed between the runs, so each has its own baseline.
 
@@ -85,6 +95,9 @@ The goal of 200,000 rows/s beside 40,000 writes/s, with a p99 within 1.5 times, 
 The simulator derives every ready index and every query's page from the rows. It shares only the encoding of one row's entries with the engine. `quorate verify` makes the same comparison on real nodes.
 Seeds 200,000,300 to 200,005,299 included 1,774 with indexes, which made 646,575 comparisons, 57,808 queries, 4,247 index conflicts and 781 failed builds. One seed failed, 200,002,359, which has no index: the oracle of read replicas had a gap.
 Seeds 300,010,000 to 300,011,499, which add patches and read replicas, all passed; 543 had a ready index.
+
+Removing each of 19 safeguards showed that three had no detecting test: a write that was prefetched before its index existed, a unique value that a pending write takes or releases,
+and a build's dependency on a pending row, which a unique index also gets through its entry. Each now has a scripted test.
 
 Reading the callers of a write found two faults that the simulator does not reach. One is [F494](bugs/f494-resubmission-stops-at-unindexable-value.md).
 The other was that an import's batch of rows with arrays could exceed a transaction's limit of index changes. Only the leader can evaluate that, so the import bisects a rejected transaction, which also names the line of a duplicate.

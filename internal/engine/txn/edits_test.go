@@ -244,16 +244,21 @@ func BenchmarkHotRow(b *testing.B) {
 	for b.Loop() {
 		f.applyAll()
 		f.responses = nil
-		start := time.Now()
-		batch := f.sequencer.OpenBatch(requests, f.sequencer.GetPreparer().Prepare(requests))
-		f.sequencer.Prefetch(batch)
-		f.finishReads()
-		preparedAt := time.Now()
-		f.sequencer.Admit(f.host.Time, f.queue, batch, new(1<<30))
-		preparation, sequencing = preparation+preparedAt.Sub(start), sequencing+time.Since(preparedAt)
-		f.finishWrites()
-		f.requireSuccesses(batchLength)
+		f.timeBatch(requests, &preparation, &sequencing)
 	}
 	b.ReportMetric(float64(preparation)/float64(b.N*batchLength), "preparation-ns/patch")
 	b.ReportMetric(float64(sequencing)/float64(b.N*batchLength), "sequencer-ns/patch")
+}
+
+// timeBatch commits requests, and adds the durations of their two stages.
+func (f *fixture) timeBatch(requests []api.Request, preparation, sequencing *time.Duration) {
+	start := time.Now()
+	batch := f.sequencer.OpenBatch(requests, f.sequencer.GetPreparer().Prepare(requests))
+	f.sequencer.Prefetch(batch)
+	f.finishReads()
+	preparedAt := time.Now()
+	f.sequencer.Admit(f.host.Time, f.queue, batch, new(1<<30))
+	*preparation, *sequencing = *preparation+preparedAt.Sub(start), *sequencing+time.Since(preparedAt)
+	f.finishWrites()
+	f.requireSuccesses(len(requests))
 }

@@ -99,15 +99,7 @@ func BenchmarkIndexedWrites(b *testing.B) {
 					for i := range requests {
 						requests[i].Operations = []api.Operation{operations[name](serial + i)}
 					}
-					start := time.Now()
-					batch := f.sequencer.OpenBatch(requests, f.sequencer.GetPreparer().Prepare(requests))
-					f.sequencer.Prefetch(batch)
-					f.finishReads()
-					preparedAt := time.Now()
-					f.sequencer.Admit(f.host.Time, f.queue, batch, new(1<<30))
-					preparation, sequencing = preparation+preparedAt.Sub(start), sequencing+time.Since(preparedAt)
-					f.finishWrites()
-					f.requireSuccesses(batchLength)
+					f.timeBatch(requests, &preparation, &sequencing)
 				}
 				b.ReportMetric(float64(preparation)/float64(b.N*batchLength), "preparation-ns/write")
 				b.ReportMetric(float64(sequencing)/float64(b.N*batchLength), "sequencer-ns/write")
