@@ -89,3 +89,4 @@ Five of the next 5,000 failed, and one more in another run:
 | 200,002,359 | The oracle. One of two data nodes committed a write alone, a read replica applied it, and that disk rolled back, which the guarantees exclude. The read replica served the write before any failover had dropped it. The oracle now permits that until the node has a history without the write |
 
 Two of a further 5,000 failed through [F477](bugs/f477-lagging-node-holds-the-log.md), which was the most serious: a new group could never have finished a long rebuild.
+The 2,000 seeds from 444,000,000 then passed. A fault suite of 150 s with three voters and three read replicas found no violation, but only one of its faults hit a read replica.

@@ -98,7 +98,9 @@ func TestReadmeExamples(t *testing.T) {
 }
 
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
-	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1})
+	cluster := clustertest.StartCluster(t, devcluster.Options{
+		Groups: "a=1", NoWitness: true, RouterCount: 1, ReadReplicas: "dr=1",
+	})
 	address := cluster.GetManifest().Nodes[0].ClientAddress
 	createConsumer := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "changes", "--consumer", "mail",
 		"--addr", address)
