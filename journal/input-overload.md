@@ -74,3 +74,15 @@ A quiet machine, at 2fc431fe, before the changes for TLS: two cores for the node
 | A replica | 32,100 | 161 | 1.5 | 2,655, with its store |
 
 In the first row, another client of the same user sent 50 writes a second, and had successes in every second. The pools of [F69](bugs/f69-overload-sustains-itself.md) are measured in that file.
+
+The final build, 29655544, on a quiet machine with five cores for the generators. Each build is offered five times its own measured capacity for 30 s, and observed for 7 s more. Every run is listed.
+
+| Clients of the router | Build | Capacity, 1,000/s | Goodput, % | Recovery, s | Router, MiB |
+|---|---|---|---|---|---|
+| Open loops | 29a3bb64 | 22, 24 | 1, 31 | None | 959; 1,090 |
+| | Final | 28, 29 | 101, 95 | 0.5, 0.5 | 395, 396 |
+| With TLS and a login | 29a3bb64 | 19 | 40 | None | 905 |
+| | Final | 22, 25, 22 | 108, 87, 135 | 0.8, 0.6, 0.4 | 424, 419, 424 |
+| Pools of 50 | Final | 27 | 131 | 6.1 | 224 |
+
+So the targets of 90%, 3 s and 500 MiB are missed by one run with TLS, and by the pools' recovery. A pool also has its own queue, of up to 3.5 s, to work off. **One shape has become worse:** see [F464](bugs/f464-short-timeouts-at-a-node.md).
