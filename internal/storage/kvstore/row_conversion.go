@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tervola/quorate/internal/base/batchthread"
 	"github.com/tervola/quorate/internal/base/sleep"
@@ -193,9 +196,8 @@ func (c *rowConverter) finishSpan(ctx context.Context, converted span, isLast bo
 			}
 		}
 	}
-	// Pebble v2.1.7 can panic after the context of a waiting Compact has ended. pebbleDatabase.close ends the call instead.
 	result := make(chan error, 1)
-	w.manualCompactions.Go(func() { result <- w.db.Compact(context.WithoutCancel(ctx), converted.lower, converted.upper, false) })
+	w.manualCompactions.Go(func() { result <- w.compactToLastLevel(converted) })
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
@@ -212,4 +214,21 @@ func (c *rowConverter) finishSpan(ctx context.Context, converted span, isLast bo
 		}
 		return nil
 	})
+}
+
+// compactToLastLevel merges all flushed versions of keys. Compact ends one level below the deepest that overlapped keys at
+// its start, and another compaction may take the old versions further down meanwhile. So it is repeated until a call has
+// begun with files in one of the last two levels, which it then passes all.
+//
+// Pebble v2.1.7 can panic after the context of a waiting Compact has ended. pebbleDatabase.close ends the call instead.
+func (p *pebbleDatabase) compactToLastLevel(keys span) error {
+	for {
+		levels, err := p.db.SSTables(pebble.WithKeyRangeFilter(keys.lower, keys.upper))
+		if err == nil {
+			err = p.db.Compact(context.Background(), keys.lower, keys.upper, false)
+		}
+		if err != nil || len(slices.Concat(levels[len(levels)-2:]...)) > 0 || len(slices.Concat(levels...)) == 0 {
+			return err
+		}
+	}
 }
