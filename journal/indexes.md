@@ -47,6 +47,7 @@ Writers do not know whether an index is ready. They always read the owner of a u
 | Patch of one hot row, in the sequencer | 9,486 | 21,353 | 15,852 |
 
 The first version scanned each row once for each field, and encoded the entries of both rows. Commit ae44b39d finds all members in one pass, and skips an index whose fields have the same text.
+Without an index, `BenchmarkLeaderLoop` has the same allocations for a pass, within one, before and after commit 28b1f0ac.
 Real nodes with three indexes took 27,500 patches/s, 11,700 on one row, and 12,900 inserts/s.
 
 ## How a query reads one state
@@ -94,7 +95,7 @@ The goal of 200,000 rows/s beside 40,000 writes/s, with a p99 within 1.5 times, 
 
 The simulator derives every ready index and every query's page from the rows. It shares only the encoding of one row's entries with the engine. `quorate verify` makes the same comparison on real nodes.
 Seeds 200,000,300 to 200,005,299 included 1,774 with indexes, which made 646,575 comparisons, 57,808 queries, 4,247 index conflicts and 781 failed builds. One seed failed, 200,002,359, which has no index: the oracle of read replicas had a gap.
-Seeds 300,010,000 to 300,011,499, which add patches and read replicas, all passed; 543 had a ready index.
+Seeds 300,010,000 to 300,011,499, which add patches and read replicas, all passed; 543 had a ready index. So did 1,200 seeds from 200,010,000 and 1,000 from 300,020,000 at 557ccd3f, of which 780 had one.
 
 Removing each of 19 safeguards showed that three had no detecting test: a write that was prefetched before its index existed, a unique value that a pending write takes or releases,
 and a build's dependency on a pending row, which a unique index also gets through its entry. Each now has a scripted test.
