@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -24,6 +25,33 @@ func (c *Client) CreateIndex(ctx context.Context, definition IndexDefinition) (C
 	return runAdminChange[CatalogChange](ctx, c, api.AdminIndexCreate, definition)
 }
 
+// EnsureIndex creates an index unless it exists, and waits until it is ready, so every copy of a program can call it at
+// its start. It returns ErrInvalid if the existing index has another definition. It repeats a build that had failed.
+func (c *Client) EnsureIndex(ctx context.Context, definition IndexDefinition) error {
+	findExisting := func() (*IndexStatus, error) {
+		statuses, err := c.listIndexes(ctx, definition.Table, definition.Name)
+		if len(statuses) == 0 || statuses[0].State == api.IndexFailed {
+			return nil, err
+		}
+		return &statuses[0], nil
+	}
+	existing, err := findExisting() // A user without the admin right may use an index that exists.
+	if existing == nil && err == nil {
+		if _, err = c.CreateIndex(ctx, definition); err != nil {
+			existing, _ = findExisting() // Another caller may have created it. Otherwise err explains more.
+		}
+	}
+	switch {
+	case existing == nil && err != nil:
+		return err
+	case existing != nil && (!slices.Equal(existing.Fields, definition.Fields) || existing.Unique != definition.Unique):
+		return newInvalidError("index %q of table %q exists with fields %q and unique=%t; drop it, or use another name",
+			existing.Name, existing.Table, existing.Fields, existing.Unique)
+	}
+	_, err = c.WaitForIndex(ctx, definition.Table, definition.Name, nil)
+	return err
+}
+
 // DropIndex deletes an index, or the record of its failed build.
 func (c *Client) DropIndex(ctx context.Context, table, name string) (CatalogChange, error) {
 	return runAdminChange[CatalogChange](ctx, c, api.AdminIndexDrop, api.IndexName{Table: table, Name: name})
@@ -31,14 +59,18 @@ func (c *Client) DropIndex(ctx context.Context, table, name string) (CatalogChan
 
 // ListIndexes returns the indexes of table or, if that is empty, of every table that the user may read.
 func (c *Client) ListIndexes(ctx context.Context, table string) ([]IndexStatus, error) {
-	return runAdminQuery[[]IndexStatus](ctx, c, api.AdminIndexList, api.IndexName{Table: table})
+	return c.listIndexes(ctx, table, "")
+}
+
+func (c *Client) listIndexes(ctx context.Context, table, name string) ([]IndexStatus, error) {
+	return runAdminQuery[[]IndexStatus](ctx, c, api.AdminIndexList, api.IndexName{Table: table, Name: name})
 }
 
 // WaitForIndex returns once an index is ready, or with ErrInvalid if its build fails or it is dropped. reportProgress,
 // unless nil, receives its status several times a second.
 func (c *Client) WaitForIndex(ctx context.Context, table, name string, reportProgress func(IndexStatus)) (IndexStatus, error) {
 	for interval := minIndexPollInterval; ; interval = min(2*interval, maxIndexPollInterval) {
-		statuses, err := runAdminQuery[[]IndexStatus](ctx, c, api.AdminIndexList, api.IndexName{Table: table, Name: name})
+		statuses, err := c.listIndexes(ctx, table, name)
 		switch {
 		case err != nil:
 			return IndexStatus{}, fmt.Errorf("read the state of index %q, whose build continues: %w", name, err)

@@ -23,19 +23,8 @@ type booking struct {
 	ID      string `json:"id"`
 	Sailing string `json:"sailing"`
 	State   string `json:"state"`
-	// DeadlineMillis is the Unix time at which the booking is released, if it is still held.
+	// DeadlineMillis is the Unix time from which a held booking cannot be confirmed.
 	DeadlineMillis int64 `json:"deadline"`
-}
-
-// formatDeadline pads the time, so that keys sort by it.
-func formatDeadline(unixMillis int64) string { return fmt.Sprintf("%013d/", unixMillis) }
-
-func (b *booking) getDeadlineKey() string { return formatDeadline(b.DeadlineMillis) + b.ID }
-func (b *booking) getStateKey() string    { return b.Sailing + "/" + b.State + "/" + b.ID }
-
-func (b *booking) encodeJSON() []byte {
-	encoded, _ := json.Marshal(b) // Strings and integers always encode.
-	return encoded
 }
 
 // getConflictReason returns "" unless err is a failed condition.
@@ -53,8 +42,8 @@ func (s *service) commitOperations(ctx context.Context, operations ...client.Ope
 	return err
 }
 
-func (s *service) getBooking(ctx context.Context, id string, options client.ReadOptions) (*booking, error) {
-	item, err := s.database.Get(ctx, bookingsTable, id, options)
+func (s *service) getBooking(ctx context.Context, id string) (*booking, error) {
+	item, err := s.database.Get(ctx, bookingsTable, id, client.ReadOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -68,15 +57,13 @@ func (s *service) getBooking(ctx context.Context, id string, options client.Read
 // createHold can be repeated at any time, because the caller chooses id and no booking is ever deleted.
 func (s *service) createHold(ctx context.Context, sailing, id string) (*booking, error) {
 	held := &booking{id, sailing, stateHeld, time.Now().Add(s.holdDuration).UnixMilli()}
+	row, _ := json.Marshal(held) // Strings and integers always encode.
 	err := s.commitOperations(ctx,
-		client.Put(bookingsTable, id, held.encodeJSON()).IfAbsent(),
-		client.Add(sailingsTable, sailing, -1).IfExists().WithMin(0),
-		client.Put(stateIndexTable, held.getStateKey(), []byte(id)),
-		client.Put(deadlineIndexTable, held.getDeadlineKey(), []byte(id)),
-		newEvent(held))
+		client.Put(bookingsTable, id, row).IfAbsent(),
+		client.Add(sailingsTable, sailing, -1).IfExists().WithMin(0))
 	switch getConflictReason(err) {
 	case "exists":
-		existing, err := s.getBooking(ctx, id, client.ReadOptions{})
+		existing, err := s.getBooking(ctx, id)
 		if err == nil && existing.Sailing != sailing {
 			return nil, fmt.Errorf("%w: booking %s is on sailing %s", errRejected, id, existing.Sailing)
 		}
@@ -90,50 +77,73 @@ func (s *service) createHold(ctx context.Context, sailing, id string) (*booking,
 	}
 }
 
-// endHold confirms or releases a booking. Both delete its deadline with IfExists, so exactly one of them succeeds,
-// whatever the clocks say.
-func (s *service) endHold(ctx context.Context, id, state string) (*booking, error) {
-	current, err := s.getBooking(ctx, id, client.ReadOptions{})
-	if err != nil || current.State == state {
-		return current, err
+// newHoldEnd is the patch of both a confirmation and a release. Each requires the state held, so exactly one succeeds.
+func newHoldEnd(id, state string) client.Operation {
+	return client.Patch(bookingsTable, id, fmt.Appendf(nil, `{"state": %q}`, state)).If("/state", client.Equal, stateHeld)
+}
+
+// confirmHold compares the deadline with the cluster's time, so it fails for an overdue hold that is not released yet.
+func (s *service) confirmHold(ctx context.Context, id string) (*booking, error) {
+	err := s.commitOperations(ctx, newHoldEnd(id, stateConfirmed).IfNow("/deadline", client.Greater))
+	return s.requireState(ctx, id, stateConfirmed, err)
+}
+
+func (s *service) releaseHold(ctx context.Context, id string) (*booking, error) {
+	current, err := s.getBooking(ctx, id) // Its sailing never changes, so this read cannot become outdated.
+	if err != nil {
+		return nil, err
 	}
-	if current.State != stateHeld {
+	return s.requireState(ctx, id, stateReleased, s.commitRelease(ctx, current))
+}
+
+func (s *service) commitRelease(ctx context.Context, held *booking) error {
+	return s.commitOperations(ctx, newHoldEnd(held.ID, stateReleased), client.Add(sailingsTable, held.Sailing, 1))
+}
+
+// requireState returns the booking after a write that has returned commitErr. A conflict is no failure if the booking has
+// the expected state, because the caller may have repeated its request.
+func (s *service) requireState(ctx context.Context, id, expected string, commitErr error) (*booking, error) {
+	if commitErr != nil && !errors.Is(commitErr, client.ErrConflict) {
+		return nil, commitErr
+	}
+	current, err := s.getBooking(ctx, id)
+	switch {
+	case err != nil || current.State == expected:
+		return current, err
+	case current.State == stateHeld:
+		return nil, fmt.Errorf("%w: the hold of booking %s has expired", errRejected, id)
+	default:
 		return nil, fmt.Errorf("%w: booking %s is %s", errRejected, id, current.State)
 	}
-	ended := new(*current)
-	ended.State = state
-	operations := []client.Operation{
-		client.Delete(deadlineIndexTable, current.getDeadlineKey()).IfExists(),
-		client.Delete(stateIndexTable, current.getStateKey()),
-		client.Put(stateIndexTable, ended.getStateKey(), []byte(id)),
-		client.Put(bookingsTable, id, ended.encodeJSON()),
-		newEvent(ended),
+}
+
+// queryBookings returns the rows of every page of query.
+func (s *service) queryBookings(ctx context.Context, query client.IndexQuery) ([]booking, error) {
+	bookings := []booking{}
+	for page, err := range s.database.QueryPages(ctx, query) {
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range page.Rows {
+			var found booking
+			if err := json.Unmarshal(row.Value, &found); err != nil {
+				return nil, fmt.Errorf("booking %s: %w", row.Key, err)
+			}
+			bookings = append(bookings, found)
+		}
 	}
-	if state == stateReleased {
-		operations = append(operations, client.Add(sailingsTable, ended.Sailing, 1))
-	}
-	err = s.commitOperations(ctx, operations...)
-	if getConflictReason(err) != "absent" {
-		return ended, err
-	}
-	current, err = s.getBooking(ctx, id, client.ReadOptions{})
-	if err == nil && current.State != state {
-		return nil, fmt.Errorf("%w: another request has ended the hold of booking %s", errRejected, id)
-	}
-	return current, err
+	return bookings, nil
 }
 
 func (s *service) releaseOverdueHolds(ctx context.Context) error {
-	query := client.RangeQuery{Table: deadlineIndexTable, End: formatDeadline(time.Now().UnixMilli())}
-	for page, err := range s.database.ScanPages(ctx, query) {
-		if err != nil {
+	overdue, err := s.queryBookings(ctx, client.IndexQuery{
+		Table: bookingsTable, Index: deadlineIndex.Name, Equal: []any{stateHeld}, Less: time.Now().UnixMilli(),
+	})
+	for _, held := range overdue {
+		// After a conflict, another request has ended the hold.
+		if err := s.commitRelease(ctx, &held); err != nil && !errors.Is(err, client.ErrConflict) {
 			return err
 		}
-		for _, row := range page.Rows {
-			if _, err := s.endHold(ctx, string(row.Value), stateReleased); err != nil && !errors.Is(err, errRejected) {
-				return err
-			}
-		}
 	}
-	return nil
+	return err
 }

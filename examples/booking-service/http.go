@@ -12,7 +12,7 @@ import (
 
 var (
 	errInvalid = errors.New("invalid request")
-	// namePattern excludes "/", which separates the parts of a key.
+	// namePattern excludes "/" and spaces, which separate the parts of an event.
 	namePattern = regexp.MustCompile(`^[\w-]{0,64}$`)
 )
 
@@ -36,10 +36,10 @@ func (s *service) newHandler() http.Handler {
 		return s.createHold(r.Context(), r.PathValue("sailing"), r.PathValue("id"))
 	}))
 	mux.Handle("POST /bookings/{id}/confirm", route(func(r *http.Request) (any, error) {
-		return s.endHold(r.Context(), r.PathValue("id"), stateConfirmed)
+		return s.confirmHold(r.Context(), r.PathValue("id"))
 	}))
 	mux.Handle("POST /bookings/{id}/release", route(func(r *http.Request) (any, error) {
-		return s.endHold(r.Context(), r.PathValue("id"), stateReleased)
+		return s.releaseHold(r.Context(), r.PathValue("id"))
 	}))
 	return http.NewCrossOriginProtection().Handler(mux)
 }

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -20,13 +21,14 @@ import (
 const (
 	// sailingsTable maps a sailing to its free spaces, and bookingsTable an ID to the JSON of a booking.
 	sailingsTable, bookingsTable = "sailings", "bookings"
-	// stateIndexTable has the keys SAILING/STATE/ID, and deadlineIndexTable the keys DEADLINE/ID. Each value is the ID.
-	stateIndexTable, deadlineIndexTable = "bookings_by_state", "holds_by_deadline"
-	// outboxTable maps ID/STATE to the JSON of the booking in that state.
-	outboxTable = "outbox"
 
-	// retryInterval separates the runs of a background task.
-	retryInterval = 250 * time.Millisecond
+	// taskInterval separates the runs of a background task.
+	taskInterval = 250 * time.Millisecond
+)
+
+var (
+	sailingIndex  = client.IndexDefinition{Table: bookingsTable, Name: "by_sailing", Fields: []string{"/sailing", "/state"}}
+	deadlineIndex = client.IndexDefinition{Table: bookingsTable, Name: "by_deadline", Fields: []string{"/state", "/deadline"}}
 )
 
 type service struct {
@@ -55,7 +57,7 @@ func runService(ctx context.Context, addresses []string, listenAddress string, h
 		return err
 	}
 	// The consumer must exist before the first event is written.
-	if _, err := database.GetChanges(ctx, outboxQuery); err != nil {
+	if _, err := database.GetChanges(ctx, eventQuery); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", listenAddress)
@@ -70,7 +72,7 @@ func runService(ctx context.Context, addresses []string, listenAddress string, h
 }
 
 func (s *service) createTables(ctx context.Context) error {
-	for _, name := range []string{sailingsTable, bookingsTable, stateIndexTable, deadlineIndexTable, outboxTable} {
+	for _, name := range []string{sailingsTable, bookingsTable} {
 		if s.hasTable(ctx, name) {
 			continue
 		}
@@ -80,7 +82,7 @@ func (s *service) createTables(ctx context.Context) error {
 			return fmt.Errorf("create table %s: %w", name, err)
 		}
 	}
-	return nil
+	return errors.Join(s.database.EnsureIndex(ctx, sailingIndex), s.database.EnsureIndex(ctx, deadlineIndex))
 }
 
 func (s *service) hasTable(ctx context.Context, name string) bool {
@@ -89,7 +91,7 @@ func (s *service) hasTable(ctx context.Context, name string) bool {
 }
 
 func repeatTask(ctx context.Context, name string, task func(context.Context) error) {
-	for range time.Tick(retryInterval) {
+	for range time.Tick(taskInterval) {
 		if err := task(ctx); err != nil {
 			log.Printf("%s: %v", name, err)
 		}

@@ -5,17 +5,12 @@ import (
 	"fmt"
 	"strconv"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tervola/quorate/client"
 )
 
-// maxConcurrentReads bounds the reads that one listing pipelines.
-const maxConcurrentReads = 32
-
 type sailingListing struct {
-	FreeSpaces int        `json:"free_spaces"`
-	Bookings   []*booking `json:"bookings"`
+	FreeSpaces int       `json:"free_spaces"`
+	Bookings   []booking `json:"bookings"`
 }
 
 // createSailing leaves an existing sailing as it is, so that a repeated request cannot reset its free spaces.
@@ -27,8 +22,8 @@ func (s *service) createSailing(ctx context.Context, sailing string, capacity ui
 	return err
 }
 
-// listSailing returns the bookings in state, or all if that is empty. It reads three tables at one snapshot. Otherwise
-// a booking could change between the read of its index entry and that of its row.
+// listSailing returns the bookings in state, or all if that is empty. It reads the counter and every page at one
+// snapshot, so the free spaces agree with the bookings.
 func (s *service) listSailing(ctx context.Context, sailing, state string) (*sailingListing, error) {
 	snapshot, err := s.database.TakeSnapshot(ctx, 0)
 	if err != nil {
@@ -42,40 +37,14 @@ func (s *service) listSailing(ctx context.Context, sailing, state string) (*sail
 	if !item.Found {
 		return nil, fmt.Errorf("sailing %s: %w", sailing, errNotFound)
 	}
-	listing := &sailingListing{Bookings: []*booking{}}
+	listing := new(sailingListing)
 	if listing.FreeSpaces, err = strconv.Atoi(string(item.Value)); err != nil {
 		return nil, err
 	}
-	prefix := sailing
+	query := client.IndexQuery{Table: bookingsTable, Index: sailingIndex.Name, Equal: []any{sailing}, ReadOptions: options}
 	if state != "" {
-		prefix += "/" + state
+		query.Equal = append(query.Equal, state)
 	}
-	// "0" is the byte after "/".
-	query := client.RangeQuery{Table: stateIndexTable, Start: prefix + "/", End: prefix + "0", ReadOptions: options}
-	for page, err := range s.database.ScanPages(ctx, query) {
-		if err != nil {
-			return nil, err
-		}
-		bookings, err := s.getIndexedBookings(ctx, page.Rows, options)
-		if err != nil {
-			return nil, err
-		}
-		listing.Bookings = append(listing.Bookings, bookings...)
-	}
-	return listing, nil
-}
-
-func (s *service) getIndexedBookings(
-	ctx context.Context, entries []client.Row, options client.ReadOptions,
-) ([]*booking, error) {
-	bookings := make([]*booking, len(entries))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxConcurrentReads)
-	for i, entry := range entries {
-		reads.Go(func() (err error) {
-			bookings[i], err = s.getBooking(ctx, string(entry.Value), options)
-			return err
-		})
-	}
-	return bookings, reads.Wait()
+	listing.Bookings, err = s.queryBookings(ctx, query)
+	return listing, err
 }

@@ -156,9 +156,9 @@ func TestIdleClientWritesAfterItsPositionIsForgotten(t *testing.T) {
 func TestDocumentedHoldReturnsItsCapacityExactlyOnce(t *testing.T) {
 	page, err := os.ReadFile("../../docs/guide/application.md")
 	require.NoError(t, err)
-	lines := regexp.MustCompile(`(?m)^TXN ID .*$`).FindAllString(string(page), -1)
+	lines := regexp.MustCompile(`(?m)^(TXN|PATCH) .*$`).FindAllString(string(page), -1)
 	require.Len(t, lines, 3)
-	commands := map[string]string{"hold": lines[0], "confirm": lines[1], "release": lines[2]}
+	commands := map[string]string{"hold": lines[0], "confirm": lines[1], "release": lines[2], "delete": "DELETE bookings b2"}
 
 	c := startCluster(t)
 	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", c.addresses[1])
@@ -171,7 +171,7 @@ func TestDocumentedHoldReturnsItsCapacityExactlyOnce(t *testing.T) {
 		isConflict             bool
 	}{
 		{"hold", "0", false}, {"release", "1", false}, {"release", "1", true}, {"confirm", "1", true},
-		{"hold", "0", false}, {"confirm", "0", false}, {"release", "0", true},
+		{"hold", "1", true}, {"delete", "1", false}, {"hold", "0", false}, {"confirm", "0", false}, {"release", "0", true},
 	} {
 		// Each step has its own ID, so that only the conditions protect the capacity.
 		_, err := fmt.Fprint(socket, strings.Replace(commands[step.name], "ID ", fmt.Sprint("ID ", i), 1), "\r\n")
@@ -181,5 +181,5 @@ func TestDocumentedHoldReturnsItsCapacityExactlyOnce(t *testing.T) {
 		assert.Equal(t, step.isConflict, reply.Type == resp.TypeError, "step %d: %s", i, reply.Bytes)
 		assert.Equal(t, step.expectedCapacity+"\n", c.runCommand("get", "sailings", "s1"), "step %d", i)
 	}
-	assert.Equal(t, []string{"b2=confirmed"}, c.listRows(client.RangeQuery{Table: "bookings"}))
+	assert.Equal(t, []string{`b2={"sailing":"s1","state":"confirmed","deadline":4102444800000}`}, c.listRows(client.RangeQuery{Table: "bookings"}))
 }

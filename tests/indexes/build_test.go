@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
@@ -149,4 +150,25 @@ func TestRestoreToAnyPositionHasExactIndexes(t *testing.T) {
 			require.Equal(t, expected, restored.requireEqualIndexes())
 		})
 	}
+}
+
+func TestConcurrentCallersEnsureOneIndex(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{})
+	c.fillTable(10)
+	definition := client.IndexDefinition{Table: table, Name: "by_status", Fields: []string{"/status"}, Unique: true}
+	require.ErrorContains(t, c.EnsureIndex(t.Context(), definition), "has the same value")
+
+	definition.Unique = false
+	var callers errgroup.Group
+	for range 8 {
+		callers.Go(func() error { return c.EnsureIndex(t.Context(), definition) })
+	}
+	require.NoError(t, callers.Wait())
+	require.Len(t, listKeys(t, c.Client, client.IndexQuery{Index: definition.Name}), 10)
+
+	definition.Fields = []string{"/number"}
+	require.ErrorContains(t, c.EnsureIndex(t.Context(), definition), `exists with fields ["/status"]`)
+	definition.Name, definition.Fields = "malformed", []string{"number"}
+	require.ErrorContains(t, c.EnsureIndex(t.Context(), definition), "does not start with '/'")
 }
