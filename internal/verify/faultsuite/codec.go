@@ -90,8 +90,11 @@ func (c *codec) appendRequest(buffer []byte, r *historycheck.Record, snapshot st
 	if r.RequestNumber != 0 {
 		command = c.appendIdentity(append(command, "ID"), r)
 	}
-	command = append(command, "PUT", table, c.getMarkerPrefix()+id, number, "PUT", table, item+headSuffix,
-		id+c.valuePadding)
+	head, shadow, isIndexed := id+c.valuePadding, formatShadow(r.ID), r.Item.Table == historycheck.IndexedTable
+	if isIndexed {
+		head, shadow = formatIndexedHead(item, r.ID), addIndexedFields(shadow, item)
+	}
+	command = append(command, "PUT", table, c.getMarkerPrefix()+id, number, "PUT", table, item+headSuffix, head)
 	switch {
 	case r.Kind == historycheck.Add:
 		command = append(command, "ADD", table, item+counterSuffix, "1")
@@ -99,14 +102,16 @@ func (c *codec) appendRequest(buffer []byte, r *historycheck.Record, snapshot st
 		command = append(command, "IFABSENT")
 	case r.Kind == historycheck.Swap:
 		command = append(command, "IFVERSION", r.Argument.String())
+	case r.Kind == historycheck.Claim && isIndexed:
+		command = appendUniqueClaim(command, item)
 	case r.Kind == historycheck.Claim:
-		return resp.AppendCommand(buffer, append(command, "PUT", table, item+shadowSuffix, formatShadow(r.ID), "IFABSENT")...)
+		return resp.AppendCommand(buffer, append(command, "PUT", table, item+shadowSuffix, shadow, "IFABSENT")...)
 	case r.Kind == historycheck.Patch:
 		return resp.AppendCommand(buffer, append(command, "PATCH", table, item+shadowSuffix, formatShadowPatch(r.ID))...)
 	case r.Kind == historycheck.Delete:
 		return resp.AppendCommand(buffer, append(command, "DELETE", table, item+shadowSuffix)...)
 	}
-	command = append(command, "PUT", table, item+shadowSuffix, formatShadow(r.ID))
+	command = append(command, "PUT", table, item+shadowSuffix, shadow)
 	if r.Kind == historycheck.PutIf {
 		command = append(command, patchedShadowCondition...)
 	}
@@ -117,6 +122,8 @@ func buildRead(r *historycheck.Record, table, item string) []string {
 	command := []string{"RANGE", table, item, item + endSuffix}
 	if r.ReadsOnlyHead() {
 		command = []string{"GET", table, item + headSuffix}
+	} else if r.IsQuery {
+		command = buildQuery(r, item)
 	}
 	switch r.Kind {
 	case historycheck.Stale:
@@ -163,6 +170,8 @@ func (d replyDecoder) decodeError(text string) {
 		d.record.Result = historycheck.Cancelled
 	case err.Code == api.CodeUnknown && err.Reason == api.ErrorStaleSince:
 		d.record.Result = historycheck.StaleSince
+	case err.Code == api.CodeErr && isAbsentIndexError(d.record, text):
+		d.record.Result = historycheck.Refused
 	default:
 		d.setResult(errorResults, err.Code.String())
 	}
@@ -211,7 +220,9 @@ func (d replyDecoder) parseNode(name []byte) uint8 {
 }
 
 func (d replyDecoder) decodeHead(value []byte, version api.Position) {
-	if end := len(value) - len(d.valuePadding); d.requireValid(end > 0 && string(value[end:]) == d.valuePadding) {
+	if d.record.Item.Table == historycheck.IndexedTable {
+		d.record.HeadID, d.record.Position = d.decodeDocument(value).ID, version
+	} else if end := len(value) - len(d.valuePadding); d.requireValid(end > 0 && string(value[end:]) == d.valuePadding) {
 		d.record.HeadID, d.record.Position = d.parseNumber(value[:end]), version
 	}
 }
@@ -222,8 +233,10 @@ func (d replyDecoder) decodeRow(key string, value []byte, version api.Position) 
 	case strings.HasSuffix(key, counterSuffix):
 		d.record.Counter = d.parseNumber(value)
 	case strings.HasSuffix(key, shadowSuffix):
+		d.requireValid(d.record.ShadowID == 0)
 		d.decodeShadow(value)
 	default:
+		d.requireValid(d.record.HeadID == 0 && strings.HasSuffix(key, headSuffix))
 		d.decodeHead(value, version)
 	}
 }

@@ -30,9 +30,15 @@ func formatShadowPatch(id uint64) string {
 
 var patchedShadowCondition = []string{"IF", "/count", "GT", "0"}
 
+type documentFields struct{ ID, Previous, Count uint64 }
+
+func (d replyDecoder) decodeDocument(value []byte) (fields documentFields) {
+	d.requireValid(json.Unmarshal(value, &fields) == nil && fields.ID != 0)
+	return fields
+}
+
 func (d replyDecoder) decodeShadow(value []byte) {
-	var shadow struct{ ID, Previous, Count uint64 }
-	d.requireValid(json.Unmarshal(value, &shadow) == nil && shadow.ID != 0)
+	shadow := d.decodeDocument(value)
 	d.record.ShadowID, d.record.ShadowPatches = shadow.ID, historycheck.ShadowPatches{PreviousID: shadow.Previous, Count: shadow.Count}
 }
 

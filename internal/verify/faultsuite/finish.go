@@ -30,8 +30,8 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	for _, step := range []func(context.Context) error{
-		r.awaitAtRiskWrites, r.scanTables, r.checkConsumer, r.loadLosses, r.checkLostWrites, r.verifyReplicas,
-		r.checkRecovery, r.dropUsers,
+		r.awaitAtRiskWrites, r.scanTables, r.checkConsumer, r.loadLosses, r.checkLostWrites, r.ensureIndexes,
+		r.verifyReplicas, r.checkRecovery, r.dropUsers,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -196,6 +196,9 @@ func (r *Run) listDataNodePIDs() (pids []int) {
 // verifyReplicas requires one digest from every node but those that may stay down.
 func (r *Run) verifyReplicas(ctx context.Context) error {
 	verification, err := r.Admin.VerifyReplicas(ctx, nil)
+	if err == nil {
+		err = r.checkIndexes(&verification)
+	}
 	if err != nil || verification.Result == api.VerifyIdentical {
 		return err
 	}

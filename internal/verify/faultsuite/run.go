@@ -44,7 +44,7 @@ type Options struct {
 
 	HistoryDirectory string
 	Seed             uint64
-	// WriteRate is the number of new writes a second. Reads add a third of that.
+	// WriteRate is the number of new writes a second. Reads add a third of that, and the clients of the indexed table a fifth.
 	WriteRate       int
 	ConnectionCount int
 	// UserCount is the number of users that share the connections. Above 1, a Cluster gets an administrator first.
@@ -133,6 +133,7 @@ type Run struct {
 	tuning             config.Tuning
 	requestIDRetention time.Duration
 	requestKinds       []historycheck.Kind
+	hasIndexes         bool
 	// initialPIDs is the result of listDataNodePIDs at Start.
 	initialPIDs []int
 	// alteredNodes holds the nodes that have not started since their disks were changed. Their audits preceded that.
@@ -206,7 +207,7 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 		}
 	}
 	r.requestKinds = requestKinds
-	if status.ClusterVersion >= api.ClusterVersion5 {
+	if r.hasIndexes = status.ClusterVersion >= api.ClusterVersion5; r.hasIndexes {
 		r.requestKinds = slices.Concat(requestKinds, documentKinds)
 	}
 	r.gateways = r.listGateways()
@@ -245,6 +246,9 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.ensureIndexes(ctx); err != nil {
+		return err
+	}
 	if err := r.createConsumer(ctx); err != nil {
 		return err
 	}
@@ -269,20 +273,25 @@ func (r *Run) startClients(ctx context.Context) {
 	r.options.Logger.Info("started the workload", "key_prefix", r.codec.runPrefix, "seed", r.options.Seed)
 	ctx, r.cancelLoad = context.WithCancel(ctx)
 	for i := range r.options.ConnectionCount {
-		random := rand.New(rand.NewPCG(r.options.Seed, uint64(i)+1))
 		scope := uint8(r.scopes[i%len(r.scopes)])
-		c := &loadClient{
-			connection: connection{
-				run: r, id: uint32(i), gateway: r.drawGateway(random),
-				user:         drawElement(random, r.users...),
-				replyTimeout: drawElement(random, shortReplyTimeout, replyTimeout, replyTimeout),
-			},
-			random: random, scope: scope, table: selectTable(scope, i/len(r.scopes)),
-		}
-		r.clients.Go(func() { c.sendLoad(ctx) })
+		r.startLoadClient(ctx, i, scope, selectTable(scope, i/len(r.scopes)))
 	}
 	r.startSnapshotClients(ctx)
+	r.startIndexedClients(ctx)
 	r.clients.Go(func() { r.runConsumer(ctx) })
+}
+
+func (r *Run) startLoadClient(ctx context.Context, id int, scope, table uint8) {
+	random := rand.New(rand.NewPCG(r.options.Seed, uint64(id)+1))
+	c := &loadClient{
+		connection: connection{
+			run: r, id: uint32(id), gateway: r.drawGateway(random),
+			user:         drawElement(random, r.users...),
+			replyTimeout: drawElement(random, shortReplyTimeout, replyTimeout, replyTimeout),
+		},
+		random: random, scope: scope, table: table,
+	}
+	r.clients.Go(func() { c.sendLoad(ctx) })
 }
 
 func (r *Run) stopClients() {

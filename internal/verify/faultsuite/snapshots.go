@@ -55,6 +55,7 @@ func (c *loadClient) readSnapshots(ctx context.Context) {
 				Item: c.drawItem(id), Kind: historycheck.At, ID: id, Argument: snapshot[0].Position, IssuedAt: snapshot[0].Start,
 				IsPointRead: c.random.IntN(2) == 0,
 			}
+			c.drawReadCommand(&reads[i])
 		}
 		c.exchangeBatch(reads)
 	}

@@ -118,6 +118,7 @@ func (c *loadClient) drawRequest() historycheck.Record {
 	}
 	request.IsPointRead = (request.Kind == historycheck.Stale || request.Kind == historycheck.After) &&
 		c.random.IntN(2) == 0
+	c.drawReadCommand(&request)
 	return request
 }
 

@@ -31,17 +31,32 @@ func (w *write) findDocumentConflict(kind Kind) Flags {
 // checkDocumentConflict verifies that a state which can have been current during the attempts of r gives its reason. So
 // a patch that loses a race must not conflict.
 func (c *checker) checkDocumentConflict(t *timeline, r *Record) {
+	reason := r.Flags & (AbsentRow | FalseCondition)
+	hasCause := c.mayHaveSeenState(t, r, func(w *write) bool { return w.findDocumentConflict(r.Kind) == reason })
+	c.expect(Serializable, reason != 0 && hasCause, "no state of the document during the request explains the conflict: %v", r)
+}
+
+// checkClaimConflict verifies that the shadow can have existed during the attempts of r. So an entry of a unique index
+// must not outlast its row.
+func (c *checker) checkClaimConflict(t *timeline, r *Record) {
+	if r.Item.Table == IndexedTable {
+		c.Counts["duplicate in a unique index"]++
+	}
+	hasCause := c.mayHaveSeenState(t, r, func(w *write) bool { return w.getShadowID() != 0 })
+	c.expect(Serializable, hasCause, "a condition failed that always held during the request: %v", r)
+}
+
+// mayHaveSeenState reports whether the state after a write that matches can have been current during the attempts of r.
+func (c *checker) mayHaveSeenState(t *timeline, r *Record, matches func(*write) bool) bool {
 	attempts := *r
 	attempts.Start = t.getWrite(r.ID).firstStart
-	reason, hasCause := r.Flags&(AbsentRow|FalseCondition), false
-	isReplaced := false
 	for _, w := range slices.Backward(t.applied) {
-		hasCause = w.firstStart < r.End && w.findDocumentConflict(r.Kind) == reason
-		if isReplaced = w.wasAcknowledgedBefore(attempts.Start); hasCause || isReplaced {
-			break
+		if w.firstStart < r.End && matches(w) {
+			return true
+		}
+		if w.wasAcknowledgedBefore(attempts.Start) {
+			return c.isNearLoss(&attempts)
 		}
 	}
-	hasCause = hasCause || (!isReplaced && reason == AbsentRow) // The initial state.
-	c.expect(Serializable, reason != 0 && (hasCause || c.isNearLoss(&attempts)),
-		"no state of the document during the request explains the conflict: %v", r)
+	return matches(t.getWrite(0)) || c.isNearLoss(&attempts)
 }

@@ -18,6 +18,10 @@ func newDocumentFixture() *fixture {
 	f.addRecord("range", Record{
 		Kind: Range, ID: 6, Position: newPosition(1, 12), HeadID: 5, ShadowID: 5, ShadowPatches: ShadowPatches{4, 2},
 	})
+	f.addRecord("query", Record{
+		Kind: Range, IsQuery: true, ID: 9, Position: newPosition(1, 12), HeadID: 5, ShadowID: 5, ShadowPatches: ShadowPatches{4, 2},
+	})
+	f.addRecord("duplicate", Record{Kind: Claim, ID: 10, Result: Conflict})
 	f.addRecord("aborted", Record{Kind: Patch, ID: 7, Result: Aborted})
 	f.addRecord("put if", Record{Kind: PutIf, ID: 8, Position: newPosition(1, 13)})
 	for _, name := range []string{"put", "first patch", "second patch", "put if"} {
@@ -33,6 +37,11 @@ func TestViolationsOfPatchesAndConditionsAreDetected(t *testing.T) {
 	checkMutations(t, newDocumentFixture, []mutation{
 		{Serializable, "expected the patches", "range", func(_ *fixture, r *Record) { r.ShadowPatches = ShadowPatches{2, 1} }},
 		{Serializable, "expected the patches", "range", func(_ *fixture, r *Record) { r.ShadowPatches.Count++ }},
+		{Serializable, "partial transaction", "query", func(_ *fixture, r *Record) { r.ShadowID = 0 }},
+		{Linearizable, "no linearization", "query", func(_ *fixture, r *Record) {
+			r.Position, r.HeadID, r.ShadowID, r.ShadowPatches = newPosition(0, 0), 0, 0, ShadowPatches{}
+		}},
+		{Serializable, "always held during the request", "second patch", func(_ *fixture, r *Record) { r.Kind = Delete }},
 		{FinalState, "should end with", "put if final", func(_ *fixture, r *Record) { r.ShadowPatches.Count++ }},
 		{Serializable, "its IF was false", "second patch", func(_ *fixture, r *Record) { r.Kind = Put }},
 		{Serializable, "document was absent", "put", func(_ *fixture, r *Record) { r.Kind = Delete }},

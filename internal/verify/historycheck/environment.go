@@ -26,6 +26,7 @@ const (
 	EagerTable
 	EventTable
 	MinimumTable
+	IndexedTable // Has indexes, and clients of every scope, from cluster version 5 on.
 )
 
 // Tables lists the tables of the workload.
@@ -35,6 +36,7 @@ var Tables = []Table{
 	EagerTable:   {Name: "fault_suite_eager"},
 	EventTable:   {Name: "fault_suite_events", WriteWhileFenced: true},
 	MinimumTable: {Name: "fault_suite_minimum", MinimumRule: AllCluster},
+	IndexedTable: {Name: "fault_suite_indexed", GrantThreshold: 10 * time.Millisecond},
 }
 
 // Rule is the rule that a receipt names.

@@ -27,7 +27,7 @@ var itemModel = porcupine.Model{
 	Step: func(before, input, _ any) (bool, any) {
 		state, r := before.(itemState), input.(*Record)
 		if r.Kind.IsRead() {
-			return r.HeadID == state.headID && (r.Kind == Get || r.Counter == state.counter), state
+			return r.HeadID == state.headID && (!r.readsCounter() || r.Counter == state.counter), state
 		}
 		state.headID = r.ID
 		if r.Kind == Add {

@@ -18,6 +18,9 @@ func (c *checker) checkRead(t *timeline, r *Record) {
 	if r.Result != OK {
 		return
 	}
+	if r.IsQuery {
+		c.Counts["query as "+r.Kind.String()]++
+	}
 	promise := Serializable
 	if r.Kind == Stale || r.Kind == After {
 		promise = OrderedApply
@@ -31,7 +34,7 @@ func (c *checker) checkRead(t *timeline, r *Record) {
 	switch {
 	case w.position == r.Position:
 		// On a fenced table the counter may lack writes that were merged later.
-		isCounterValid := r.ReadsOnlyHead() || r.Counter == w.counter || (r.Flags.Has(InDoubt) && r.Counter < w.counter)
+		isCounterValid := !r.readsCounter() || r.Counter == w.counter || (r.Flags.Has(InDoubt) && r.Counter < w.counter)
 		c.expect(promise, isCounterValid, "expected counter %d from %v", w.counter, r)
 		c.expect(promise, r.ReadsOnlyHead() || r.ShadowPatches == w.patches, "expected the patches %+v from %v", w.patches, r)
 	case isDeclaredLost && r.HeadID != 0:

@@ -22,7 +22,7 @@ const (
 	Put         Kind = iota // Sets the head and the shadow without reading.
 	Delete                  // Sets the head and deletes the shadow without reading.
 	Swap                    // A Put on the condition that the head's version is Argument.
-	Claim                   // A Put on the condition that the shadow is absent, which a Delete makes true again.
+	Claim                   // A Put on the condition that the shadow is absent, which a Delete makes true again. In IndexedTable, a unique index decides that.
 	Patch                   // Sets the head, and patches the shadow as ShadowPatches describes. It fails if that is absent.
 	PutIf                   // A Put on the IF condition that the shadow has been patched.
 	Add                     // A Put that also adds 1 to the counter.
@@ -117,6 +117,8 @@ type Record struct {
 	IssuedAt, TTL time.Duration
 	// IsPointRead makes a Stale, After or At read a Get instead of a Range.
 	IsPointRead bool
+	// IsQuery makes a read that is no point read find the head and the shadow through an index. It returns no counter.
+	IsQuery bool
 	// Start precedes the send and End follows the reply, on one monotonic clock.
 	Start, End time.Duration
 
@@ -136,6 +138,9 @@ type Record struct {
 
 // ReadsOnlyHead reports whether the read r is sent as a GET.
 func (r *Record) ReadsOnlyHead() bool { return r.Kind == Get || r.IsPointRead }
+
+// readsCounter reports whether the read r is sent as a RANGE.
+func (r *Record) readsCounter() bool { return !r.ReadsOnlyHead() && !r.IsQuery }
 
 // Flags holds the boolean fields of a reply.
 type Flags uint8

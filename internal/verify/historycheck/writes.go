@@ -136,10 +136,7 @@ func (c *checker) checkConflict(t *timeline, r *Record) {
 		return
 	}
 	if r.Kind == Claim {
-		hasCause := slices.ContainsFunc(t.applied, func(w *write) bool {
-			return w.getShadowID() != 0 && w.firstStart < r.End
-		})
-		c.expect(Serializable, hasCause || c.isNearLoss(r), "a condition failed that always held: %v", r)
+		c.checkClaimConflict(t, r)
 		return
 	}
 	successor := t.findSuccessor(r.Argument)
