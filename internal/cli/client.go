@@ -39,7 +39,7 @@ type ClientCommands struct {
 	Scope      ScopeCommand      `cmd:"" group:"Administration" help:"Define, explain, tune, degrade or restore commit scopes."`
 	User       UserCommand       `cmd:"" group:"Administration" help:"Create, alter, drop or list users."`
 	Consumer   ConsumerCommand   `cmd:"" group:"Administration" help:"List or drop the change feed's named consumers."`
-	Node       NodeCommand       `cmd:"" group:"Administration" help:"Add or remove a member, or declare it lost."`
+	Node       NodeCommand       `cmd:"" group:"Administration" help:"Add, remove, promote or demote a member, or declare it lost."`
 	Switchover SwitchoverCommand `cmd:"" group:"Administration" help:"Make a node the write leader."`
 	Upgrade    UpgradeCommand    `cmd:"" group:"Administration" help:"Show or finalize a rolling upgrade."`
 	Verify     VerifyCommand     `cmd:"" group:"Administration" help:"Compare every replica's rows at one position."`

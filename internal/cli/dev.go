@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/devtools/devcluster"
@@ -98,8 +99,8 @@ func (c *DevCommand) Run(ctx context.Context) error {
 		return err
 	}
 	manifest := cluster.GetManifest()
-	dataNodes := manifest.GetDataNodes()
-	first, last := dataNodes[0], dataNodes[len(dataNodes)-1]
+	voters := slices.DeleteFunc(manifest.GetDataNodes(), func(node devcluster.Node) bool { return node.Role != "data" })
+	first, last := voters[0], voters[len(voters)-1]
 	_, port, _ := net.SplitHostPort(first.ClientAddress)
 	fmt.Printf(devInstructions, len(manifest.Nodes), c.Dir, first.ClientAddress, port, last.Name, first.HTTPAddress)
 	for _, router := range manifest.Routers {
