@@ -22,23 +22,41 @@ import (
 
 // JoinToken names a cluster that was recovered in place, and the end of the old log that it continues.
 type JoinToken struct {
-	ClusterID string
-	Position  api.Position
+	ClusterID, ReplacedClusterID string
+	Position                     api.Position
 }
 
-func (t JoinToken) String() string { return fmt.Sprintf("%s@%v", t.ClusterID, t.Position) }
+func (t JoinToken) String() string {
+	return fmt.Sprintf("%s@%s@%v", t.ClusterID, t.ReplacedClusterID, t.Position)
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (t JoinToken) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *JoinToken) UnmarshalText(text []byte) (err error) {
-	clusterID, position, _ := strings.Cut(string(text), "@")
-	t.ClusterID = clusterID
-	if t.Position, err = api.ParsePosition(position); err != nil || clusterID == "" {
-		return fmt.Errorf("invalid token %.80q, expected CLUSTER_ID@POSITION as `recover --in-place` has printed it", text)
+	clusterID, rest, _ := strings.Cut(string(text), "@")
+	replacedID, position, _ := strings.Cut(rest, "@")
+	t.ClusterID, t.ReplacedClusterID = clusterID, replacedID
+	if t.Position, err = api.ParsePosition(position); err != nil || clusterID == "" || replacedID == "" {
+		return fmt.Errorf("invalid token %.100q, expected NEW_CLUSTER_ID@OLD_CLUSTER_ID@POSITION as `recover --in-place` has "+
+			"printed it", text)
 	}
 	return nil
+}
+
+// findContinuedLog returns the cluster whose log ends at last in state, and that end. A cluster that was recovered in
+// place and has had no leader stands for the one that it has replaced, so the recovery can be repeated until then.
+func findContinuedLog(state *metadata.State, last api.Position) (clusterID string, end api.Position) {
+	history := state.History
+	if state.ReplacedClusterID == "" || history[len(history)-1].Leader != api.NoNode {
+		return state.ClusterID, last
+	}
+	for history = history.CutAt(last.Index); len(history) > 1 && history[len(history)-1].Leader == api.NoNode; {
+		last = api.Position{Epoch: history[len(history)-2].Epoch, Index: history[len(history)-1].FirstIndex - 1}
+		history = history[:len(history)-1]
+	}
+	return state.ReplacedClusterID, last
 }
 
 // ConvertInPlace makes the holder the first node of a new cluster of members, and the other data nodes among the survivors
@@ -49,6 +67,9 @@ func (r *Recovery) ConvertInPlace(ctx context.Context, members []metadata.Member
 		if err := s.checkKeepable(); err != nil {
 			return err
 		}
+		if s != holder && s.interrupted != nil {
+			return s.directory.CheckNoRecovery()
+		}
 		if member := (metadata.Membership{Members: members}).FindMember(s.Name); s.store != nil &&
 			(member == nil || !member.Role.HasData()) {
 			return fmt.Errorf("the configuration has no data node %q, whose directory is %s", s.Name, s.directory.Path)
@@ -58,7 +79,9 @@ func (r *Recovery) ConvertInPlace(ctx context.Context, members []metadata.Member
 	if err := r.deriveState(old, target); err != nil {
 		return err
 	}
-	err := holder.directory.BeginRecovery(datadir.Recovery{ClusterID: old.ClusterID, Losses: r.Losses})
+	err := holder.directory.BeginRecovery(datadir.Recovery{
+		ClusterID: old.ClusterID, Position: r.Position, MergeEpoch: r.mergeEpoch, Losses: r.Losses,
+	})
 	if err == nil {
 		err = r.cutHolderLog(old)
 	}
@@ -69,29 +92,28 @@ func (r *Recovery) ConvertInPlace(ctx context.Context, members []metadata.Member
 	if err == nil {
 		err = errors.Join(holder.store.Flush(), r.deriveState(old, target))
 	}
-	if err == nil {
-		r.State.ReplacedClusterID = old.ClusterID
-		err = holder.directory.ChangeCluster(r.State.ClusterID, holder.Name, func(path string) error {
-			return bootstrapControl(path, r.State, holder.Name)
-		})
+	// The holder changes last. Until then, a repeated command finds every survivor in the old cluster.
+	for _, s := range r.survivors {
+		if err == nil && s != holder && s.store != nil {
+			err = s.directory.ChangeCluster(r.State.ClusterID, s.Name, nil)
+		}
 	}
 	if err != nil {
 		return err
 	}
-	r.Join = &JoinToken{r.State.ClusterID, r.Position}
-	for _, s := range r.survivors {
-		if s != holder && s.store != nil {
-			err = errors.Join(err, s.directory.ChangeCluster(r.State.ClusterID, s.Name, nil))
-		}
-	}
-	return err
+	r.Join = &JoinToken{ClusterID: r.State.ClusterID}
+	r.Join.ReplacedClusterID, r.Join.Position = findContinuedLog(old, r.Position)
+	r.State.ReplacedClusterID = r.Join.ReplacedClusterID
+	return holder.directory.ChangeCluster(r.State.ClusterID, holder.Name, func(path string) error {
+		return bootstrapControl(path, r.State, holder.Name)
+	})
 }
 
 // cutHolderLog makes the holder's log end at Position. The frames beyond that move to orphan logs, so the merges are
 // planned again.
 func (r *Recovery) cutHolderLog(old *metadata.State) (err error) {
 	holder := r.holder
-	if holder.logState.Last == r.Position {
+	if holder.logState.Last == r.Position || holder.hasMergeFrames() {
 		return nil
 	}
 	var epochs []uint64
@@ -112,11 +134,11 @@ func (r *Recovery) cutHolderLog(old *metadata.State) (err error) {
 }
 
 // appendRevocation logs the frame that follows Position. It commits the old log, except for the entries at revoked.
-func (r *Recovery) appendRevocation(revoked []uint64) (logentry.Frame, error) {
+func (r *Recovery) appendRevocation(revoked []uint64) error {
 	header := r.takeNextHeader(r.LogTime)
 	header.Aborted = revoked
 	frame := logentry.EncodeFrame(header, []*logentry.Entry{{Kind: logentry.KindNoop}}, logentry.CompressionNone)
-	return frame, r.holder.log.Append([]logentry.Frame{frame})
+	return r.holder.log.Append([]logentry.Frame{frame})
 }
 
 // JoinCluster makes each survivor a member of the cluster that token names, with the files that it has. It changes
@@ -128,6 +150,10 @@ func (r *Recovery) JoinCluster(token JoinToken) error {
 		}
 		if s.State.ClusterID == token.ClusterID {
 			return fmt.Errorf("node %q already belongs to cluster %s", s.Name, token.ClusterID)
+		}
+		if clusterID, _ := findContinuedLog(s.State, api.Position{}); clusterID != token.ReplacedClusterID {
+			return fmt.Errorf("node %q belongs to cluster %s, but the token continues cluster %s", s.Name, clusterID,
+				token.ReplacedClusterID)
 		}
 		if err := errors.Join(s.checkKeepable(), s.directory.CheckNoRecovery()); err != nil {
 			return err
@@ -168,11 +194,16 @@ func (s *survivor) checkKeepable() error {
 		"and start this node empty, or recover without --in-place", s.Name)
 }
 
-// addInterruptedLosses adds what an interrupted recovery of the holder had found.
-func (r *Recovery) addInterruptedLosses() error {
-	interrupted, err := r.holder.directory.ReadRecovery()
-	if interrupted == nil || interrupted.ClusterID != r.State.ClusterID {
-		return err
+// resumeInterrupted continues the plan of an interrupted recovery of the holder: its losses, which the files may no
+// longer show, and the frames that it has appended. Taking those for the old cluster's would move Position, and so change
+// which writes a known failover has aborted.
+func (r *Recovery) resumeInterrupted() {
+	interrupted := r.holder.interrupted
+	if interrupted == nil {
+		return
+	}
+	if r.holder.hasMergeFrames() {
+		r.mergeEpoch, r.appendedCount = interrupted.MergeEpoch, r.holder.logState.Last.Index-r.Position.Index
 	}
 	r.inputWarnings = append(r.inputWarnings, "an earlier recovery of this directory was interrupted, so the list of "+
 		"writes that were committed without a decision may be incomplete")
@@ -182,5 +213,4 @@ func (r *Recovery) addInterruptedLosses() error {
 		})
 	})
 	r.Losses = slices.Concat(interrupted.Losses, r.Losses)
-	return nil
 }

@@ -34,15 +34,49 @@ func convertInPlace(ctx context.Context, t *testing.T, paths ...string) (_ *Reco
 	return recovery, recovery.holder.directory.Path, err
 }
 
-// requireSameInPlace recovers copies of paths in place. The holder's store, and one that replays the holder's log as
-// another survivor does, must both have what CreateCluster has produced.
+// countdownContext is canceled once Err has been called remainingCount times. A recovery calls it for each read of a log.
+type countdownContext struct {
+	context.Context
+	remainingCount int
+}
+
+func (c *countdownContext) Err() error {
+	if c.remainingCount--; c.remainingCount < 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
+// requireSameInPlace recovers copies of paths in place, also after one and two interruptions at each step.
 func requireSameInPlace(t *testing.T, paths, expectedRows []string, expectedLosses []metadata.Loss) {
-	recovery, path, err := convertInPlace(t.Context(), t, copyDirectories(t, paths)...)
-	if slices.ContainsFunc(recovery.holder.setAside, func(files *setAsideFiles) bool { return files.isUsed }) {
+	expected, path, err := convertInPlace(t.Context(), t, copyDirectories(t, paths)...)
+	if slices.ContainsFunc(expected.holder.setAside, func(files *setAsideFiles) bool { return files.isUsed }) {
 		require.ErrorContains(t, err, "cannot keep its store")
 		return
 	}
 	require.NoError(t, err)
+	requireConverted(t, path, expectedRows, expectedLosses)
+	for stepCount := 0; ; stepCount++ {
+		copies := copyDirectories(t, paths)
+		recovery, path, err := convertInPlace(&countdownContext{t.Context(), stepCount}, t, copies...)
+		if err == nil {
+			return
+		}
+		for _, ctx := range []context.Context{&countdownContext{t.Context(), stepCount % 2}, t.Context()} {
+			if err != nil {
+				require.ErrorIs(t, err, context.Canceled)
+				recovery, path, err = convertInPlace(ctx, t, copies...)
+			}
+		}
+		require.NoError(t, err)
+		require.Equal(t, expected.Join.Position, recovery.Join.Position)
+		requireConverted(t, path, expectedRows, expectedLosses)
+	}
+}
+
+// requireConverted checks that the store at path, and one that replays its log as another survivor does, both have what
+// CreateCluster has produced.
+func requireConverted(t *testing.T, path string, expectedRows []string, expectedLosses []metadata.Loss) {
 	holder := &survivor{}
 	require.NoError(t, holder.openFiles(path))
 	defer func() { require.NoError(t, holder.closeFiles()) }()
@@ -92,8 +126,47 @@ func TestSurvivorThatIsAheadOfTheNewClusterDoesNotJoinIt(t *testing.T) {
 	require.ErrorContains(t, joinCluster(t, shorter, token), "already belongs")
 	rows, _ := recoverRows(t, longer)
 	require.Equal(t, []string{"first@1:1", "second@1:2"}, rows)
-	for _, text := range []string{"", "@1:1", "cluster", "cluster@1"} {
+	for _, text := range []string{"", "@1:1", "cluster", "cluster@1:1", "new@@1:1", "new@old@1"} {
 		require.ErrorContains(t, token.UnmarshalText([]byte(text)), "invalid token")
+	}
+}
+
+func TestSurvivorOfAnotherClusterDoesNotJoin(t *testing.T) {
+	longer, shorter := writeSurvivorsOfTwoLengths(t)
+	recovery, _, err := convertInPlace(t.Context(), t, longer)
+	require.NoError(t, err)
+	token := *recovery.Join
+	token.ReplacedClusterID = "other"
+	require.ErrorContains(t, joinCluster(t, shorter, token), "belongs to cluster old, but the token continues cluster other")
+}
+
+// The token may be mistyped, and the holder may be lost before the new cluster has started.
+func TestJoinedSurvivorCanJoinAgainOrBeRecoveredFrom(t *testing.T) {
+	longer, shorter := writeSurvivorsOfTwoLengths(t)
+	recovery, _, err := convertInPlace(t.Context(), t, shorter, longer)
+	require.NoError(t, err)
+	mistyped := *recovery.Join
+	mistyped.ClusterID = "mistyped"
+	require.NoError(t, joinCluster(t, shorter, mistyped))
+	require.NoError(t, joinCluster(t, shorter, *recovery.Join))
+	recovery, _, err = convertInPlace(t.Context(), t, shorter)
+	require.NoError(t, err)
+	requireConverted(t, shorter, []string{"first@1:1"}, listLosses(t, recovery.State))
+	require.True(t, recovery.State.IsLost(api.Position{Epoch: 1, Index: 2}))
+}
+
+// The token may be lost, or the configuration be wrong. Old nodes must still be refused, and so must a longer log.
+func TestRepeatedRecoveryInPlaceContinuesTheSameOldLog(t *testing.T) {
+	longer, shorter := writeSurvivorsOfTwoLengths(t)
+	other := copyDirectories(t, []string{shorter})[0]
+	for range 3 {
+		recovery, _, err := convertInPlace(t.Context(), t, shorter)
+		require.NoError(t, err)
+		require.Equal(t, JoinToken{recovery.State.ClusterID, "old", api.Position{Epoch: 1, Index: 1}}, *recovery.Join)
+		require.Equal(t, "old", recovery.State.ReplacedClusterID)
+		require.True(t, recovery.State.IsLost(api.Position{Epoch: 1, Index: 2}))
+		require.ErrorContains(t, joinCluster(t, longer, *recovery.Join), "holds writes up to 1:2")
+		require.NoError(t, joinCluster(t, other, *recovery.Join))
 	}
 }
 

@@ -50,7 +50,8 @@ func OpenRecoveryWith(paths []string, options kvstore.Options) (*Recovery, error
 		if s.store == nil {
 			continue
 		}
-		if unapplied := s.findUnapplied(r.State.History); r.holder == nil || r.Position.Less(unapplied.last) {
+		unapplied := s.findUnapplied(r.State.History)
+		if r.holder == nil || r.Position.Less(unapplied.last) || (r.Position == unapplied.last && s.interrupted != nil) {
 			r.holder = s
 			r.unapplied = unapplied
 			r.Position = unapplied.last
@@ -60,7 +61,7 @@ func OpenRecoveryWith(paths []string, options kvstore.Options) (*Recovery, error
 	if r.holder != nil {
 		r.LogTime = r.holder.findLogTime(r.Position)
 		if err = r.planLosses(); err == nil {
-			err = r.addInterruptedLosses()
+			r.resumeInterrupted()
 		}
 	}
 	if err = errors.Join(err, r.checkSetAside()); err != nil {
@@ -235,19 +236,18 @@ func (r *Recovery) listRevoked(ctx context.Context, old *metadata.State) ([]uint
 // applyLog commits every entry that neither an abort record nor a known failover has aborted.
 func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metadata.State) error {
 	aborted, err := r.listRevoked(ctx, old)
-	var revocation logentry.Frame
-	if err == nil && r.extendsLog {
-		revocation, err = r.appendRevocation(slices.Sorted(slices.Values(aborted)))
+	if err == nil && r.extendsLog && r.appendedCount == 0 {
+		err = r.appendRevocation(slices.Sorted(slices.Values(aborted)))
 	}
 	if err != nil {
 		return err
 	}
 	for _, header := range r.holder.logState.Headers {
-		if header.LastIndex <= r.Position.Index {
+		if header.LastIndex <= r.Position.Index || header.Epoch == r.mergeEpoch {
 			aborted = append(aborted, header.ListSkipped()...)
 		}
 	}
-	slices.Sort(aborted)
+	aborted = slices.Compact(slices.Sorted(slices.Values(aborted)))
 	examineFrame := r.newTailExaminer(aborted, r.isAtEpochEnd(old.History))
 	err = r.unapplied.visitFrames(ctx, func(frame *logentry.Frame) error {
 		if err := examineFrame(frame); err != nil {
@@ -257,10 +257,12 @@ func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metad
 		end, _ := slices.BinarySearch(aborted, frame.LastIndex+1)
 		return data.Apply([]logentry.Frame{*frame}, aborted[start:end])
 	})
-	if err != nil || !r.extendsLog {
+	if err != nil {
 		return err
 	}
-	return data.Apply([]logentry.Frame{revocation}, nil)
+	appendedEnd := api.Position{Epoch: r.mergeEpoch, Index: r.Position.Index + r.appendedCount}
+	appended := frameRange{data.GetApplied().Index, appendedEnd, r.holder.log.Read}
+	return appended.visitFrames(ctx, func(frame *logentry.Frame) error { return data.Apply([]logentry.Frame{*frame}, nil) })
 }
 
 func (r *Recovery) mergeOrphans(

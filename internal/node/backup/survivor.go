@@ -32,7 +32,9 @@ type survivor struct {
 	log      storage.Log
 	logState storage.LogState
 	setAside []*setAsideFiles
-	closers  []io.Closer
+	// interrupted is nil unless the directory is the holder of an unfinished recovery in place.
+	interrupted *datadir.Recovery
+	closers     []io.Closer
 }
 
 func (s *survivor) openFiles(path string) error {
@@ -53,8 +55,14 @@ func (s *survivor) openFiles(path string) error {
 	if err == nil {
 		err = s.inspectSetAside(rejected)
 	}
+	if err == nil {
+		s.interrupted, err = directory.ReadRecovery()
+	}
 	if err != nil || !directory.HasData() {
 		return err
+	}
+	if s.interrupted != nil && s.interrupted.ClusterID != s.State.ClusterID {
+		s.interrupted = nil // Only the mark was left to remove.
 	}
 	if err := s.openData(path); err != nil {
 		return err
@@ -62,7 +70,8 @@ func (s *survivor) openFiles(path string) error {
 	return s.extendLog()
 }
 
-// findControlRecords also reads damaged records, and those that a node has set aside without being able to rejoin.
+// findControlRecords also reads damaged records, and those that a node has set aside without being able to rejoin,
+// or to join the cluster of a recovery in place.
 func findControlRecords(directory *datadir.Directory, setAside []datadir.Rejected) (*control.DiskInfo, error) {
 	if info := filedisk.ReadDamaged(datadir.GetControlPath(directory.Path)); info != nil && info.State != nil {
 		return info, nil
@@ -70,7 +79,7 @@ func findControlRecords(directory *datadir.Directory, setAside []datadir.Rejecte
 	origin, originErr := directory.ReadOrigin()
 	for _, rejected := range slices.Backward(setAside) {
 		info := filedisk.ReadDamaged(rejected.GetControlPath())
-		if info != nil && info.State != nil && info.Membership.ClusterID == origin.ClusterID {
+		if info != nil && info.State != nil && (info.Membership.ClusterID == origin.ClusterID || rejected.Reason.IsClusterChange) {
 			info.Incarnation = 0 // The files may lack what that incarnation confirmed.
 			return info, nil
 		}
@@ -90,7 +99,7 @@ func (s *survivor) openData(path string) (err error) {
 	s.log = log
 	s.closers = append(s.closers, log)
 	s.logState, err = log.LoadState(s.store.GetApplied().Index)
-	if err != nil {
+	if err != nil || s.hasMergeFrames() {
 		return err
 	}
 	return s.completeHistory()
@@ -139,9 +148,17 @@ type frameRange struct {
 	read       func(index uint64, maxBytes int) ([]logentry.Frame, error)
 }
 
+// hasMergeFrames reports whether an interrupted recovery in place has extended the log beyond the old cluster's.
+func (s *survivor) hasMergeFrames() bool {
+	return s.interrupted != nil && s.logState.Last.Epoch == s.interrupted.MergeEpoch
+}
+
 // findUnapplied returns the frames that lie in history but not in the store.
 func (s *survivor) findUnapplied(history metadata.History) frameRange {
 	applied := s.store.GetApplied()
+	if s.hasMergeFrames() {
+		return frameRange{applied.Index, s.interrupted.Position, s.log.Read}
+	}
 	frames := frameRange{applied.Index, applied, s.log.Read}
 	for _, header := range s.logState.Headers {
 		if history.Contains(header.Last()) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
@@ -18,6 +19,9 @@ const recoveryName, nextControlName = "recovery", "control-next"
 type Recovery struct {
 	// ClusterID is that of the old cluster.
 	ClusterID string
+	// Position is the end of the old log, and MergeEpoch the epoch of the frames that the command appends to it.
+	Position   api.Position
+	MergeEpoch uint64
 	// Losses holds what the command has found. After the change, the files no longer show it.
 	Losses []metadata.Loss
 }
@@ -54,15 +58,15 @@ func (d *Directory) BeginRecovery(recovery Recovery) error {
 
 // ChangeCluster gives the log and the store to the node called name of the cluster clusterID, and sets aside the files
 // that describe the old cluster. createControl, unless it is nil, writes new control records to the directory at path.
-//
-// The origin changes after the old control records have moved, because it tells a repeated recovery where they are.
 func (d *Directory) ChangeCluster(clusterID, name string, createControl func(path string) error) error {
 	nextPath := d.getCurrentPath(nextControlName)
 	err := os.RemoveAll(nextPath)
 	if err == nil && createControl != nil {
 		err = createControl(nextPath)
 	}
-	rejected := d.PrepareRejected(Reason{Cause: "`quorate recover` gave this node's data to cluster " + clusterID})
+	rejected := d.PrepareRejected(Reason{
+		Cause: "`quorate recover` gave this node's data to cluster " + clusterID, IsClusterChange: true,
+	})
 	for _, path := range []string{GetCatalogPath(d.Path), GetHistoryPath(d.Path), GetControlPath(d.Path)} {
 		if err == nil {
 			err = rejected.Move(path)

@@ -25,6 +25,9 @@ type Reason struct {
 	NeedsOperator bool `json:"needs_operator"`
 	// UnmergedEpochs is repair.Plan.Unmerged.
 	UnmergedEpochs repair.EpochRange `json:"unmerged_epochs"`
+	// IsClusterChange says that Directory.ChangeCluster has set the files aside. They still describe the log and the store
+	// until the node has control records of the new cluster.
+	IsClusterChange bool `json:"cluster_change,omitempty"`
 }
 
 // Rejected is one rejected-TIME directory. It has the layout of "current", with only the files that were set aside.
