@@ -17,16 +17,17 @@ const (
 
 // clockFaults records what has happened to the clocks of the one node of a run that may have wrong ones.
 type clockFaults struct {
-	node       *node
-	hasStopped bool
-	// jumpEpoch is the epoch of the last jump, or 0.
+	node *node
+	// hasLagged says that the monotonic clock has stopped or run slowly.
+	hasLagged bool
+	// jumpEpoch is the last epoch in which it may have jumped or run fast, or 0.
 	jumpEpoch uint64
 }
 
 // breaksLeaseOf reports whether leader may believe in an expired lease. A stopped clock misleads only its own node,
 // and a jump shortens only the promises that preceded it.
 func (f *clockFaults) breaksLeaseOf(leader *process) bool {
-	return leader.engineView.State.Epoch <= f.jumpEpoch || (f.hasStopped && leader.node == f.node)
+	return leader.engineView.State.Epoch <= f.jumpEpoch || (f.hasLagged && leader.node == f.node)
 }
 
 func (s *simulation) getElectedEpoch() uint64 {

@@ -43,6 +43,13 @@ func (c *clock) convertToTrue(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration)/c.rate) + 1
 }
 
+// setRate changes the rate of the monotonic clock without a step.
+func (c *clock) setRate(now time.Duration, rate float64) {
+	reading := c.read(now)
+	c.rate = rate
+	c.offset += reading - c.read(now)
+}
+
 // resume lets stopped clocks continue from their last readings.
 func (c *clock) resume(now time.Duration) {
 	if c.stoppedAt != 0 {
@@ -68,7 +75,7 @@ func (n *node) rebootClock() {
 func (n *node) stopClocks() {
 	s := n.simulation
 	s.oracle.clockFaults.node = n
-	s.oracle.clockFaults.hasStopped = true
+	s.oracle.clockFaults.hasLagged = true
 	n.clock.stoppedAt = cmp.Or(n.clock.stoppedAt, s.now)
 }
 

@@ -98,6 +98,10 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	if config.hasIndexes = seed >= firstIndexedSeed && seed%indexedSeedInterval < indexedSeedCount; config.hasIndexes {
 		config.engine.IndexBuildRows = drawElement(random, 1, 3, config.engine.IndexBuildRows)
 	}
+	if seed >= firstTrustedClockSeed && seed%trustedClockSeedInterval < trustedClockSeedCount {
+		config.engine.TrustClocks = true
+		config.groupDelay = drawElement(random, config.groupDelay, 15*time.Millisecond)
+	}
 	s := newSimulation(config, random, trace)
 	s.upgrade = newUpgrade(seed)
 	clients := newWorkload(s)
