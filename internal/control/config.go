@@ -85,6 +85,10 @@ type Options struct {
 	HandsOverWhenSlow bool
 	// PreferredGroup, unless empty, is the group to which leadership returns.
 	PreferredGroup string
+	// TrustClocks lets the nearest member's answer confirm the epoch, as twoClockLease explains. That saves default reads
+	// and writes under a table grant the round trip to a majority. It is off because they then use outdated rows if two
+	// nodes have wrong clocks at once. Turn it on where the groups are far apart. See journal/two-clock-lease.md.
+	TrustClocks bool
 	// KeepsEpochsConsecutive disables the skip of epochs after a restart, so copies of the cluster share their positions.
 	// Only scripted simulations set it, which name epochs by number. See journal/bugs/f40-new-clusters-share-positions.md.
 	KeepsEpochsConsecutive bool
@@ -107,6 +111,7 @@ func (o Options) WithDefaults() Options {
 		ProposalTimeout:   cmp.Or(o.ProposalTimeout, 5*time.Second),
 		HandsOverWhenSlow: o.HandsOverWhenSlow,
 		PreferredGroup:    o.PreferredGroup,
+		TrustClocks:       o.TrustClocks,
 
 		KeepsEpochsConsecutive: o.KeepsEpochsConsecutive,
 	}

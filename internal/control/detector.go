@@ -84,7 +84,8 @@ func (d *failureDetector) isLatestEpoch(epoch uint64) bool {
 func (d *failureDetector) receiveEpochQuery(from api.NodeID, query *message) {
 	if d.isLatestEpoch(query.epoch) {
 		d.network.sendDirect(from, message{
-			kind: kindEpochReply, epoch: query.epoch, value: query.value, flag: query.flag, body: d.encodeWallTime(),
+			kind: kindEpochReply, epoch: query.epoch, value: query.value, flag: query.flag,
+			body: d.appendClockReading(d.encodeWallTime()),
 		})
 	}
 }

@@ -125,7 +125,7 @@ func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
 		report := n.candidacy.followProbe(heartbeat.isProbe)
 		body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount, report.stealPercent)
 		n.network.sendDirect(from, message{
-			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,
+			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: n.appendClockReading(body),
 			stampNodes: api.NodeSet(0).With(n.self).With(from),
 		})
 	}

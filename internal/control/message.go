@@ -11,6 +11,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -24,7 +25,7 @@ const (
 	kindRaft           messageKind = iota + 1 // body: a Raft message; stamps: all
 	kindProposal                              // body: a proposal, for the controller
 	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: some voters'; body: cluster time, lease, slow nodes[, probe[, hold[, clock offset]]]
-	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport]
+	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport[, a clockReading]]
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
 	kindStamps                                // stamps: gossip
@@ -41,7 +42,7 @@ const (
 	kindLogQuery                              // no fields
 	kindLogReply                              // body: the sender's raftRecord
 	kindEpochQuery                            // epoch; value: send time; flag: set only by release 0.4.0, which needs it in the reply
-	kindEpochReply                            // epoch, value and flag of the query; body: wall time
+	kindEpochReply                            // epoch, value and flag of the query; body: wall time[, a clockReading]
 	kindPing                                  // value: send time
 	kindPong                                  // value of the ping
 	kindSuccessorQuery                        // epoch; value: SuccessorQuery.Nodes; body: SuccessorQuery.LogRate; from cluster version 5 on
@@ -72,6 +73,7 @@ type message struct {
 	log         *raftRecord
 	report      metadata.SealReport
 	unixMicros  int64
+	reading     clockReading
 	leaseLength time.Duration
 	probe       probeReport
 	isProbe     bool
@@ -117,10 +119,10 @@ func (m *message) decode(payload []byte) error {
 	if err := reader.Err(); err != nil {
 		return err
 	}
-	return m.decodeBody()
+	return m.decodeBody(int(payload[0]))
 }
 
-func (m *message) decodeBody() error {
+func (m *message) decodeBody(formatVersion int) error {
 	switch {
 	case m.kind == kindRaft:
 		m.raft = &raftpb.Message{}
@@ -151,7 +153,9 @@ func (m *message) decodeBody() error {
 				m.probe.stealPercent = min(reader.Uint(), maxWaitPercent)
 			}
 		}
-		if m.kind == kindPromise {
+		if m.kind != kindHeartbeat && formatVersion >= api.ClusterVersion5 {
+			m.reading = clockReading{run: reader.Uint(), time: host.Time(min(reader.Uint(), math.MaxInt64))}
+		} else if m.kind == kindPromise {
 			reader.Rest() // Release 0.4.0 appends a list of refusals.
 		}
 		return reader.Err()

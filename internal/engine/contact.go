@@ -39,6 +39,6 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 
 		ReplicatedIndex:       l.findReplicatedIndex(),
 		HasInteractiveClients: now < l.interactiveUntil,
-		HasParallelReads:      l.engine.config.Options.ParallelReads && !l.engine.config.Options.TrustClocks,
+		HasParallelReads:      l.engine.config.Options.ParallelReads,
 	}
 }

@@ -309,9 +309,7 @@ func (l *leader) observeProgress(now host.Time) {
 	l.reviewGrants(now)
 	l.grants.UpdateSafeIndex(&l.progress.Durable)
 	l.grants.StampedIndex = e.view.StampedIndex
-	if !e.config.Options.TrustClocks {
-		l.tracker.ConfirmationDelay = l.confirmations.updateDelay(now, e.view.ConfirmedAt)
-	}
+	l.tracker.ConfirmationDelay = l.confirmations.updateDelay(now, &e.view)
 	l.reviewGrants(now)
 	l.batcher.unreplicated.Release(l.grants.SafeIndex)
 	l.batcher.window.releaseSafe(l.grants.SafeIndex, l.tracker.ListHolders)

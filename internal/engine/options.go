@@ -34,10 +34,6 @@ type Options struct {
 	IndexBuildRows int
 	// StalledDiskTimeout is how long one log write may take before the leader resigns.
 	StalledDiskTimeout time.Duration
-	// TrustClocks answers default reads and accepts writes under a table grant on the lease alone, and STALE reads by
-	// the node's own clock. That saves them a network round trip. It is off because a node whose clocks stop during a
-	// pause then uses outdated rows. Turn it on only where no hypervisor can pause a machine. See journal/clocks.md.
-	TrustClocks bool
 	// ParallelReads makes each gateway confirm the epoch while the leader reads, so a default read takes one round trip
 	// instead of two. It is off because each gateway then exchanges packets with every data node. Turn it on where the
 	// groups are far apart. See journal/parallel-reads.md.

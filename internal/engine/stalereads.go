@@ -55,7 +55,7 @@ func (e *Engine) getPeers() api.NodeSet {
 func (e *Engine) queueStaleRead(now host.Time, read localRead) bool {
 	request := read.request
 	isRecent := request.Consistency == api.Stale && e.freshness.IsWithin(now, request.MaxStaleness)
-	if !isRecent || e.config.Options.TrustClocks {
+	if !isRecent {
 		return false
 	}
 	if e.getPeers() == 0 {

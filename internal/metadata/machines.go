@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"net"
 
 	"github.com/tervola/quorate/internal/api"
@@ -11,6 +12,14 @@ import (
 func (s *State) GetColocatedNodes(node api.NodeID) api.NodeSet {
 	nodeHost := s.GetMember(node).getPeerHost()
 	return s.GetLogRecipients() & SelectMembers(s.Members, func(m *Member) bool { return m.getPeerHost() == nodeHost })
+}
+
+// SelectOnOtherMachines returns those of nodes that are not on the machine of node. If that has them all, as in a
+// development cluster, each counts as a machine of its own.
+func (s *State) SelectOnOtherMachines(nodes api.NodeSet, node api.NodeID) api.NodeSet {
+	nodeHost := s.GetMember(node).getPeerHost()
+	others := nodes & SelectMembers(s.Members, func(m *Member) bool { return m.getPeerHost() != nodeHost })
+	return cmp.Or(others, nodes.Without(node))
 }
 
 // GetDialableClientAddress returns the client address, with the peer address's host in place of a wildcard. A wildcard

@@ -83,7 +83,7 @@ func createFencedImage(t *testing.T) *fencedImage {
 	for _, n := range nodes {
 		// The orphans must be written within one lease, also on a slow machine.
 		n.options.Control.Lease = 3 * time.Second
-		n.options.Engine.TrustClocks = true // Otherwise a leader without a majority accepts no write.
+		n.options.Control.TrustClocks = true // Otherwise a leader without a majority accepts no write.
 		n.options.Engine.Replication.RetainBytes = 300 << 10
 		n.options.Store.FlushInterval = 200 * time.Millisecond
 	}
@@ -96,14 +96,15 @@ func createFencedImage(t *testing.T) *fencedImage {
 		writer.writeRows(0, 1, "async")
 		return leader.getMetric("quorate_grants") > 1
 	}, testTimeout, pollInterval)
-	stopNodes(others...)
+	witness := nodes[len(nodes)-1] // It is the second clock.
+	stopNodes(slices.DeleteFunc(slices.Clone(others), func(n *testNode) bool { return n == witness })...)
 	image := &fencedImage{directories: map[string]string{}, holder: leader.member.Name}
 	for index := rowCount; index < rowCount+orphanCount; index++ {
 		position, err := api.ParsePosition(writer.writeRows(index, index+1, "async"))
 		require.NoError(t, err)
 		image.positions = append(image.positions, position)
 	}
-	stopNodes(writer, leader)
+	stopNodes(writer, leader, witness)
 	startNodes(others...)
 	others[0].waitForMetric("quorate_fences", 1)
 	stopNodes(others...)

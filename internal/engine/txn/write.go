@@ -116,7 +116,7 @@ func (s *Sequencer) startTimer(r *prefetchedRequest, writeScope *commit.Scope) {
 }
 
 // checksUnwrittenTable reports whether r reads a table that a fence for its writes would not cover. With trust_clocks,
-// a deposed leader whose clock has stopped may have an outdated copy of that table.
+// a deposed leader may have an outdated copy of that table if two clocks have stopped.
 func (s *Sequencer) checksUnwrittenTable(r *prefetchedRequest) bool {
 	return slices.ContainsFunc(r.keys, func(key evaluate.Key) bool {
 		return !slices.ContainsFunc(s.writtenTables, func(t *table) bool { return t.ID == key.Table })

@@ -135,7 +135,7 @@ func (t *Tuning) OpenArchive() (*archive.Archive, error) {
 func (t *Tuning) GetControlOptions() control.Options {
 	return control.Options{
 		Lease: t.Lease.Duration, MinLease: t.MinLease.Duration,
-		HandsOverWhenSlow: t.AutoHandover, PreferredGroup: t.PreferredGroup,
+		HandsOverWhenSlow: t.AutoHandover, PreferredGroup: t.PreferredGroup, TrustClocks: t.TrustClocks,
 	}
 }
 
@@ -166,7 +166,6 @@ func (t *Tuning) GetEngineOptions() engine.Options {
 	options.Rebuild.BytesPerSecond = int64(t.RebuildRate)
 	options.BatchInterval = t.BatchInterval.Duration
 	options.MaxUnreplicatedBytes = int(t.MaxUnreplicated)
-	options.TrustClocks = t.TrustClocks
 	options.ParallelReads = t.ParallelReads
 	options.Compression = logentry.Compression(slices.Index(compressionNames, t.Compression))
 	return options

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -119,20 +118,21 @@ func TestDeposedLeaderWithStoppedClocksRefreshesNoReplica(t *testing.T) {
 	s.requireNoAnswer(s.startCall("a2", newStaleGet("k", time.Second)))
 }
 
-// Without TrustClocks the write is not even logged.
+// Unless two clocks stop with TrustClocks, the write is not even logged.
 func TestDeposedLeaderWithStoppedClocksCommitsNoOutdatedCheck(t *testing.T) {
-	s := newScenario(t, threeByThree, func(options *engine.Options) { options.TrustClocks = true })
+	s := startScenario(t, newTrustedClockConfig(threeByThree))
 	version := s.commitWrite("all", newPut("bookings", "lock", "1")).Position
 	s.openAsyncGrant()
 	s.runFor(20 * time.Millisecond)
-	resume := s.freezeNode("a1")
-	s.isolateNodes("a1")
+	resumeMember, resumeLeader := s.freezeNode("a2"), s.freezeNode("a1")
+	s.isolateNodes("a1,a2")
 	s.waitForLeader(2)
 	s.commitWrite("majority", newPut("bookings", "lock", "2"))
-	resume()
+	resumeMember()
+	resumeLeader()
 	write := newWrite("async", newVersionCheck("bookings", "lock", version), newPut("events", "j", "1"))
 	s.requireNoAnswer(s.startCall("a1", write))
-	s.restartUntilLifted("a1")
+	s.restartUntilLifted("a1,a2")
 	s.requireValue("events", "j", "")
 }
 
@@ -160,19 +160,6 @@ func TestStaleReadNeedsOnlyOneOtherNode(t *testing.T) {
 	s.killNodes("a1,a2,a3,b1,b2,b3,c2,w1")
 	s.runFor(time.Second)
 	require.True(t, s.requireSuccess(s.startCall("c1", newStaleGet("k", time.Minute))).Found)
-}
-
-func TestTrustedClocksSaveTheRoundTrip(t *testing.T) {
-	s := newScenario(t, threeNodes, func(options *engine.Options) { options.TrustClocks = true })
-	s.requireValue("bookings", "k", "")
-	s.openTableGrant("async")
-	s.confineLog("a1")
-	s.blockChannel("a1", host.ChannelControl)
-	s.commitWrite("async", newPut("events", "k", "1")) // It needs only the mirror.
-	s.isolateNodes("a1")
-	s.requireSuccess(s.startCall("a1", newGet("bookings", "k")))
-	s.requireSuccess(s.startCall("a1", newStaleGet("k", time.Second)))
-	require.EqualValues(t, 1, s.state.Epoch)
 }
 
 // Simulated time is exact: one round trip between nodes takes at least 0.4 ms, and the heartbeat's period is 50 ms.

@@ -50,15 +50,18 @@ type streamSample struct {
 
 func newStreamScenario(
 	t *testing.T, members topology, mode replication.FanOut, roundTrip time.Duration,
-	configure ...func(*engine.Options),
+	configure ...func(*clusterConfig),
 ) *streamScenario {
 	s := &streamScenario{scope: "strict", interval: streamWriteInterval}
-	config := newScenarioConfig(members, append(configure, func(options *engine.Options) {
+	config := newScenarioConfig(members, func(options *engine.Options) {
 		options.Replication.FanOut = mode
 		options.Replication.TailBytes /= streamScale
 		options.Replication.WindowBytes /= streamScale
-	})...)
+	})
 	config.groupDelay = roundTrip / 2
+	for _, change := range configure {
+		change(&config)
+	}
 	s.scenario = startScenario(t, config)
 	s.output = nil // The values would take most of the time and memory.
 	s.network.addFault(&linkFault{matches: s.countMessage})
@@ -371,8 +374,8 @@ func TestSlowForwardingSetsNoReplicaBack(t *testing.T) {
 
 func TestNoFrameIsForwardedBetweenDistantGroups(t *testing.T) {
 	forEachRelayedFanOut(t, func(t *testing.T, mode replication.FanOut) {
-		// Without the round that confirms the epoch, the latency shows the route of the frames.
-		trustClocks := func(options *engine.Options) { options.TrustClocks = true }
+		// Without the distant round that confirms the epoch, the latency shows the route of the frames.
+		trustClocks := func(config *clusterConfig) { config.control.TrustClocks = true }
 		s := newStreamScenario(t, threeByThree, mode, distantRoundTrip, trustClocks)
 		s.scope = "group_strict"
 		s.runFor(500 * time.Millisecond)

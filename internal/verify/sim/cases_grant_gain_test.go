@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -16,7 +15,8 @@ import (
 const groupRoundTrip = 30 * time.Millisecond
 
 func startDistantScenario(t *testing.T, trustsClocks bool) *scenario {
-	config := newScenarioConfig(threeByThree, func(options *engine.Options) { options.TrustClocks = trustsClocks })
+	config := newScenarioConfig(threeByThree)
+	config.control.TrustClocks = trustsClocks
 	config.groupDelay = groupRoundTrip / 2
 	s := startScenario(t, config)
 	s.runFor(time.Second)
@@ -112,9 +112,10 @@ func (s *scenario) waitForLaterEpoch(previous uint64) uint64 {
 // F386: a receipt of the leader's own gateway waits for a mirror, which is as distant as the majority.
 func TestWeakScopeTakesNoGrantIfTheMirrorIsDistant(t *testing.T) {
 	forEachSeed(t, func(t *testing.T) {
-		config := newScenarioConfig(topology{3, 1, true}, func(options *engine.Options) { options.TrustClocks = true })
+		config := newTrustedClockConfig(topology{3, 1, true})
 		config.groupDelay = groupRoundTrip / 2
 		s := startScenario(t, config)
+		s.findNode("w1").group = "a" // The witness is a near second clock, but no mirror.
 		s.runFor(time.Second)
 		require.Less(t, s.measureMedianLatency("async"), groupRoundTrip*3/2)
 		require.False(t, s.hasTableGrant())

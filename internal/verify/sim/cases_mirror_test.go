@@ -45,7 +45,7 @@ func TestLostWriteOfTheLeadersOwnClientIsListed(t *testing.T) {
 		for _, trustsClocks := range []bool{false, true} {
 			t.Run(fmt.Sprint(topology, ",trust_clocks=", trustsClocks), func(t *testing.T) {
 				config := newScenarioConfig(topology)
-				config.engine.TrustClocks = trustsClocks
+				config.control.TrustClocks = trustsClocks
 				s := startScenario(t, config)
 				s.confineLog("a1")
 				write, _ := s.commitUnsafeWrite("a1", "own", "1")

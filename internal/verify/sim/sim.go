@@ -99,7 +99,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 		config.engine.IndexBuildRows = drawElement(random, 1, 3, config.engine.IndexBuildRows)
 	}
 	if seed >= firstTrustedClockSeed && seed%trustedClockSeedInterval < trustedClockSeedCount {
-		config.engine.TrustClocks = true
+		config.control.TrustClocks = true
 		config.groupDelay = drawElement(random, config.groupDelay, 15*time.Millisecond)
 	}
 	s := newSimulation(config, random, trace)
