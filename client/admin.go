@@ -17,6 +17,8 @@ type (
 	Status = api.ClusterStatus
 	// NodeStatus is an element of Status.Nodes.
 	NodeStatus = api.NodeStatus
+	// ShortTimeout is an element of ScopeStatus.ShortTimeouts.
+	ShortTimeout = api.ShortTimeout
 	// ScopeStatus is an element of Status.Scopes.
 	ScopeStatus = api.ScopeStatus
 	// ScopeEvent is an element of Status.Events.

@@ -70,6 +70,17 @@ type ScopeStatus struct {
 	Unreachable bool `json:"unreachable"`
 	// Replicas names the nodes because of which the monitor has degraded the scope, or refuses its writes.
 	Replicas []string `json:"replicas,omitempty"`
+	// ShortTimeouts lists the steps that expire before the network could meet their rule.
+	ShortTimeouts []ShortTimeout `json:"short_timeouts,omitempty"`
+}
+
+// ShortTimeout describes a step whose timeout is below the round trip from the leader to the nodes that its rule needs.
+type ShortTimeout struct {
+	Rule string `json:"rule"`
+	// TimeoutMicros includes the timeouts of the earlier steps.
+	TimeoutMicros int64 `json:"timeout_micros"`
+	// RoundTripMicros excludes queues and disks.
+	RoundTripMicros int64 `json:"round_trip_micros"`
 }
 
 // CommitCount counts the receipts of one scope with one rule and reason.

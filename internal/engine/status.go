@@ -52,6 +52,7 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 		if awaited := tracked.Monitor.GetAwaited(); awaited != 0 {
 			described.Replicas = state.ListNodeNames(awaited)
 		}
+		described.ShortTimeouts = listShortTimeouts(tracked.Telemetry.Definition.Steps, e.sender.GetBaseRoundTrip)
 		status.Scopes = append(status.Scopes, described)
 	}
 	return status

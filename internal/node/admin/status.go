@@ -268,6 +268,7 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 		warnings = append(warnings, fmt.Sprintf("Writes are refused: %s.", leader.WriteOutage))
 	}
 	warnings = append(warnings, listFloorWarnings(state, leader)...)
+	warnings = append(warnings, listTimeoutWarnings(leader.Scopes)...)
 	if awaited != 0 {
 		warnings = append(warnings, "A disk check or a failover is "+state.GetMembership().DescribeWait(awaited)+".")
 	}
