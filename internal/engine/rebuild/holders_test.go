@@ -65,6 +65,20 @@ func TestPinFollowsATargetThatRestartsDuringItsCatchUp(t *testing.T) {
 	}
 }
 
+// F535: the holder waits for the target's next copy, which its own pin prevents.
+func TestHolderThatAwaitsAPeerReleasesItsPin(t *testing.T) {
+	c := newTestCluster(t, 1, openMemoryStore, smallChunks)
+	result := c.startAttempt(0)
+	c.runUntilHalfStaged()
+	c.source.applyRows(200)
+	require.NoError(t, c.waitForOutcome(result))
+	c.runFor(time.Second)
+	require.True(t, c.target.IsLogPinned())
+	c.source.log.AwaitsPeer = true
+	c.runFor(time.Second)
+	require.False(t, c.target.IsLogPinned())
+}
+
 func TestCopyWithoutAPinnedLogContinuesWithANewCheckpoint(t *testing.T) {
 	c := newClusterWithFiles(t, slowCopy)
 	c.addPeers(2)

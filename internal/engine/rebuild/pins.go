@@ -84,7 +84,7 @@ func (p *logPins) advance() {
 				"usable_bytes", p.usableBytes)
 			pin.minIndex = pin.index + 1
 			p.releasePin(target)
-		case now >= pin.deadline || pin.index < p.log.BaseIndex:
+		case now >= pin.deadline || pin.index < p.log.BaseIndex || p.log.AwaitsPeer:
 			p.releasePin(target)
 		case now >= pin.announceTime:
 			pin.announceTime = now + keepAliveInterval

@@ -41,7 +41,12 @@ type Options struct {
 }
 
 // LogRange says that a node's log has the entries in (BaseIndex, DurableIndex].
-type LogRange struct{ BaseIndex, DurableIndex uint64 }
+type LogRange struct {
+	BaseIndex, DurableIndex uint64
+	// AwaitsPeer says that the log cannot grow until a peer has copied a checkpoint. The node then pins it for no target,
+	// because that peer may be the target, and starts no copy while it has a pin.
+	AwaitsPeer bool
+}
 
 // Transfer is all roles of one node. It runs inside the engine's state machine.
 type Transfer struct {

@@ -28,6 +28,7 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 	r.lacksSource = needsSource && (r.awaitsPeer || !p.retainsNextEntry(directive.Source, node))
 	// A new leader may not have heard yet of a peer that retains more.
 	directive.NeedsCheckpoint = r.lacksSource && !r.awaitsPeer && p.states.GetEpochAge(now) > replicastate.SilenceTimeout
+	directive.AwaitsPeer = r.awaitsPeer && p.state.GetClusterVersion() >= api.ClusterVersion5
 	r.isCatchingUp = needsSource
 	r.directedSource = directive.Source
 	r.isRedirected = directive.Source != p.state.Leader

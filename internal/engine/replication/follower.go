@@ -107,6 +107,9 @@ func (f *Follower) changeSource(now host.Time) {
 // GetSource returns the node that feeds this one.
 func (f *Follower) GetSource() api.NodeID { return f.state.Source }
 
+// AwaitsPeer returns Directive.AwaitsPeer. f may be nil.
+func (f *Follower) AwaitsPeer() bool { return f != nil && f.directive.AwaitsPeer }
+
 // HandleDirective obeys the leader's choice of source.
 func (f *Follower) HandleDirective(now host.Time, session Session, directive *Directive) {
 	if session.Run != f.session.Run {

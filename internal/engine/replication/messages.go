@@ -112,6 +112,8 @@ type Directive struct {
 	ShouldDrain bool
 	// NeedsCheckpoint says that no usable source retains the replica's next entry.
 	NeedsCheckpoint bool
+	// AwaitsPeer says that the replica needs a checkpoint, but waits for its source's copy. It needs api.ClusterVersion5.
+	AwaitsPeer bool
 	// Every write acknowledged before FreshAt, an echoed Confirm.SentAt, is at or below FreshIndex.
 	// FreshAt is 0 if the leader cannot assert that.
 	FreshAt    host.Time
@@ -187,7 +189,7 @@ func (c *Confirm) encode(epoch uint64, session Session) []byte {
 }
 
 func (d *Directive) encode(epoch uint64, session Session) []byte {
-	return encodeMessage(tagDirective, epoch, session, encodeFlags(d.ShouldDrain, d.NeedsCheckpoint),
+	return encodeMessage(tagDirective, epoch, session, encodeFlags(d.AwaitsPeer, d.ShouldDrain, d.NeedsCheckpoint),
 		uint64(d.Source), uint64(d.FreshAt), d.FreshIndex, d.RejoinIndex)
 }
 
@@ -232,7 +234,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 			Source: readNode(reader), FreshAt: host.Time(reader.Uint()),
 			FreshIndex: reader.Uint(), RejoinIndex: reader.Uint(),
 		}
-		decodeFlags(flags, &message.Directive.ShouldDrain, &message.Directive.NeedsCheckpoint)
+		decodeFlags(flags, &message.Directive.AwaitsPeer, &message.Directive.ShouldDrain, &message.Directive.NeedsCheckpoint)
 	case tagCommitNotice:
 		message.CommitNotice = &CommitNotice{CommitIndex: reader.Uint(), LastIndex: reader.Uint()}
 		decodeFlags(flags, &message.CommitNotice.IsCommitted)

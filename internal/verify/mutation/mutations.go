@@ -409,6 +409,7 @@ var mutations = []mutation{
 	disableCondition("read_replica_stays_a_learner", "metadata/membership.go", "member.Role == RoleReadReplica"),
 	disableCondition("voter_releases_unusable_pin", "engine/rebuild/holders.go", "h.unusableHolders.Contains(from)"),
 	disableCondition("holder_reaches_the_checkpoint", "engine/rebuild/pins.go", "index > p.getHeldIndex()"),
+	disableCondition("waiting_holder_releases_pin", "engine/rebuild/pins.go", "p.log.AwaitsPeer"),
 	disableCondition("group_shares_one_feed", "engine/replication/catchup.go", "peer != api.NoNode"),
 
 	// Indexes.
