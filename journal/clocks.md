@@ -4,6 +4,8 @@
 1.5 s answered `GET` with an overwritten value in 3 of 8 trials, and in 8 of 8 when it was also partitioned. The simulator only let rates
 drift, and the documentation assumed the rest away. Expiry has [its own entry](cluster-time.md).
 
+`trust_clocks` meant the lease alone when this was written. It now has [a lease by two clocks](two-clock-lease.md).
+
 ## Default reads
 
 A reply that the leader derives from its state now waits until a majority has answered a query sent after the request arrived.
