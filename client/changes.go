@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -26,6 +27,9 @@ type ChangesQuery struct {
 	Consumer string
 	// Table is empty for every table.
 	Table string
+	// Partition, unless zero, selects a share of the keys, and so splits transactions. A named consumer has a cursor for each
+	// partition, and keeps its first Count.
+	Partition Partition
 	// Limit is 1,000 by default. A page never splits a transaction, so it may hold more changes.
 	Limit int
 	// Block is how long to wait if there is no change yet.
@@ -58,6 +62,8 @@ type ChangesPage struct {
 	Changes []Change
 	// Next resumes the feed on any node. Store it after processing Changes.
 	Next Position
+	// Partition is that of the query.
+	Partition Partition
 }
 
 // GetChanges reads one page of the change feed. If the current node's log starts after query.After, it asks every data
@@ -101,7 +107,7 @@ func (c *Client) readPage(ctx context.Context, query ChangesQuery) (ChangesPage,
 	}
 	return decodeReply(ctx, command, reply, func(d *decoder, reply resp.Value) ChangesPage {
 		changes := decodeList(d.getField(reply, "changes"), d.decodeChange)
-		return ChangesPage{changes, d.decodePosition(d.getField(reply, "next"))}
+		return ChangesPage{changes, d.decodePosition(d.getField(reply, "next")), query.Partition}
 	})
 }
 
@@ -124,6 +130,9 @@ func newChangesCommand(query ChangesQuery) *command {
 	command := newCommand("CHANGES", start.FormatStart())
 	command.appendOption("CONSUMER", query.Consumer)
 	command.appendOption("TABLE", query.Table)
+	if query.Partition != (Partition{}) {
+		command.appendText("PARTITION", strconv.Itoa(query.Partition.Index), strconv.Itoa(query.Partition.Count))
+	}
 	command.appendNumber("LIMIT", int64(query.Limit), 0)
 	command.appendMilliseconds("BLOCK", query.Block)
 	command.replyTimeout = min(max(query.Block, 0), api.MaxChangesBlock)

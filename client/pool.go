@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 	"github.com/tervola/quorate/internal/flow/probe"
@@ -53,8 +54,10 @@ type pool struct {
 	needsProbe   atomic.Bool
 	activity     chan struct{}
 	// idle holds connections of exclusiveClass.
-	idle  chan *connection
-	dials singleflight.Group
+	idle chan *connection
+	// followerCount is the number of calls of FollowChanges, each of which adds one to maxIdleConnections.
+	followerCount atomic.Int64
+	dials         singleflight.Group
 	// names resolves every address from the first dial on, so that a later failover needs no DNS.
 	names dial.Prefetcher
 	// detector belongs to watchNodes.
@@ -72,7 +75,7 @@ func newPool(options *Options) *pool {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	p := &pool{
 		options: options, ctx: ctx, cancel: func() { cancel(errClosed) },
-		idle: make(chan *connection, maxIdleConnections), classes: map[string]*connection{}, activity: make(chan struct{}, 1),
+		idle: make(chan *connection, maxIdleConnections+api.MaxPartitionCount), classes: map[string]*connection{}, activity: make(chan struct{}, 1),
 		detector: probe.Detector{Timing: probe.ClientTiming},
 	}
 	p.pin = clusterpin.New(options.ClusterID, options.Addresses, p.fetchClusterID)
@@ -112,8 +115,25 @@ func (p *pool) acquireConnection(ctx context.Context, class string, generation u
 	}
 }
 
+// addFollower keeps one more idle connection until removeFollower, so that no page of a partition needs a dial.
+func (p *pool) addFollower() (removeFollower func()) {
+	p.followerCount.Add(1)
+	return func() {
+		p.followerCount.Add(-1)
+		select {
+		case surplus := <-p.idle:
+			p.releaseConnection(surplus)
+		default:
+		}
+	}
+}
+
 // releaseConnection takes back a connection of exclusiveClass that has no unanswered attempt.
 func (p *pool) releaseConnection(released *connection) {
+	if len(p.idle) >= maxIdleConnections+int(p.followerCount.Load()) {
+		released.closeWhenIdle()
+		return
+	}
 	select {
 	case p.idle <- released:
 	default:

@@ -17,7 +17,9 @@ type ChangesRequest struct {
 	// A new one starts as After and StartsNow say.
 	Consumer string
 	Table    string // Empty selects every table.
-	Limit    int    // 1 to MaxRangeRows. A page never splits a transaction, so it may exceed Limit.
+	// Partition, unless zero, selects a share of the keys, and so splits transactions. Consumer has a cursor for each.
+	Partition Partition
+	Limit     int // 1 to MaxRangeRows. A page never splits a transaction, so it may exceed Limit.
 	// Block is how long to wait if there is no change yet.
 	Block time.Duration
 }
@@ -67,13 +69,14 @@ func (c *Change) IsExpiry() bool { return c.Delete && c.ExpiresAt != 0 }
 // HasValue is false for a client's delete, and with an Error.
 func (c *Change) HasValue() bool { return c.Error == "" && (!c.Delete || c.IsExpiry()) }
 
-// Consumer is a named consumer of the change feed.
+// Consumer is a named consumer of the change feed, or one of its partitions.
 type Consumer struct {
 	Name string `json:"name"`
 	User string `json:"user"`
 	// Table is empty for every table.
-	Table    string   `json:"table"`
-	Position Position `json:"position"`
+	Table     string    `json:"table"`
+	Partition Partition `json:"partition,omitzero"`
+	Position  Position  `json:"position"`
 	// LagMillis is the age of the log at Position, or 0 if Table has no later write.
 	LagMillis int64 `json:"lag_ms"`
 }

@@ -2,25 +2,28 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 )
 
-const (
-	followBlockTime = 10 * time.Second
-	// catchUpBlockTime is how long 'changes' waits for a node that has not applied the leader's position.
-	catchUpBlockTime = time.Second
-)
+// catchUpBlockTime is how long 'changes' waits for a node that has not applied the leader's position.
+const catchUpBlockTime = time.Second
 
 // ChangesCommand is `quorate changes`.
 type ChangesCommand struct {
-	Position feedStart       `arg:"" optional:"" help:"Print the writes after this position; $$ is now (default: 0:0, the oldest retained)."`
-	Consumer string          `placeholder:"NAME" help:"Continue at this named cursor, and move it past the printed changes. A new one starts at the position."`
-	Table    string          `placeholder:"TABLE" help:"Print only this table's writes."`
-	Limit    positiveInteger `placeholder:"N" help:"Stop after one page of this many changes, rounded up to whole transactions. With --follow, the size of each page."`
-	Follow   bool            `help:"Print further changes until interrupted."`
+	Position   feedStart       `arg:"" optional:"" help:"Print the writes after this position; $$ is now (default: 0:0, the oldest retained)."`
+	Consumer   string          `placeholder:"NAME" help:"Continue at this named cursor, and move it past the printed changes. A new one starts at the position."`
+	Table      string          `placeholder:"TABLE" help:"Print only this table's writes."`
+	Partition  feedPartition   `placeholder:"INDEX/COUNT" xor:"partition" help:"Print only this share of the keys; INDEX starts at 0."`
+	Partitions positiveInteger `placeholder:"COUNT" xor:"partition" help:"Print all of this many partitions, each in its own order and with its own cursor."`
+	Limit      positiveInteger `placeholder:"N" help:"Stop after one page of this many changes, rounded up to whole transactions. With --follow, the size of each page."`
+	Follow     bool            `help:"Print further changes until interrupted."`
 	ClientFlags
 }
 
@@ -30,16 +33,43 @@ type feedStart struct{ request api.ChangesRequest }
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (f *feedStart) UnmarshalText(text []byte) error { return f.request.SetStart(string(text)) }
 
+type feedPartition client.Partition
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *feedPartition) UnmarshalText(text []byte) error {
+	indexText, countText, _ := strings.Cut(string(text), "/")
+	index, indexErr := strconv.Atoi(indexText)
+	count, countErr := strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil {
+		return fmt.Errorf("invalid partition %q: expected INDEX/COUNT, such as 0/4", text)
+	}
+	*p = feedPartition{Index: index, Count: count}
+	return client.Partition(*p).Validate()
+}
+
 // Run implements the command.
 func (c *ChangesCommand) Run(ctx context.Context, s *session) error {
 	query := client.ChangesQuery{
 		After: c.Position.request.After, StartsNow: c.Position.request.StartsNow,
-		Consumer: c.Consumer, Table: c.Table, Limit: int(c.Limit),
+		Consumer: c.Consumer, Table: c.Table, Partition: client.Partition(c.Partition), Limit: int(c.Limit),
 	}
 	if c.Follow {
-		return followChanges(ctx, s, query)
+		return followChanges(ctx, s, query, int(c.Partitions))
 	}
-	if c.Limit == 0 {
+	if c.Partitions == 0 {
+		return printChanges(ctx, s, query)
+	}
+	for index := range int(c.Partitions) {
+		query.Partition = client.Partition{Index: index, Count: int(c.Partitions)}
+		if err := printChanges(ctx, s, query); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printChanges(ctx context.Context, s *session, query client.ChangesQuery) error {
+	if query.Limit == 0 {
 		return printAllChanges(ctx, s, query)
 	}
 	page, err := s.GetChanges(ctx, query)
@@ -48,7 +78,7 @@ func (c *ChangesCommand) Run(ctx context.Context, s *session) error {
 		return err
 	}
 	if len(page.Changes) > 0 {
-		s.PrintChangesCursor(page.Next)
+		s.PrintChangesCursor(page)
 	}
 	return saveCursor(ctx, s, query, page.Next)
 }
@@ -83,7 +113,7 @@ func printAllChanges(ctx context.Context, s *session, query client.ChangesQuery)
 			err = s.PrintChanges(page)
 		}
 		if isStalled {
-			s.PrintChangesCursor(page.Next)
+			s.PrintChangesCursor(page)
 		}
 		if err != nil {
 			return err
@@ -99,19 +129,23 @@ func printAllChanges(ctx context.Context, s *session, query client.ChangesQuery)
 	}
 }
 
-func followChanges(ctx context.Context, s *session, query client.ChangesQuery) error {
-	for {
-		page, err := s.GetChanges(ctx, query)
-		if ctx.Err() != nil {
-			return nil //nolint:nilerr // An interrupt is the normal end of --follow.
-		}
-		err = printWith(s.PrintChanges)(page, err)
-		if err != nil {
-			return err
-		}
-		query.After = page.Next
-		query.Block = followBlockTime
+// followChanges follows all of partitionCount partitions, or else that of query.
+func followChanges(ctx context.Context, s *session, query client.ChangesQuery, partitionCount int) (err error) {
+	var outputMutex sync.Mutex
+	printPage := func(_ context.Context, page client.ChangesPage) error {
+		outputMutex.Lock()
+		defer outputMutex.Unlock()
+		return s.PrintChanges(page)
 	}
+	if partitionCount > 0 {
+		err = s.FollowPartitions(ctx, query, partitionCount, printPage)
+	} else {
+		err = s.FollowChanges(ctx, query, printPage)
+	}
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // An interrupt is the normal end of --follow.
+	}
+	return err
 }
 
 // ConsumerCommand is `quorate consumer`.

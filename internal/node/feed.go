@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strconv"
 
 	"github.com/tervola/quorate/internal/frontend/feed"
 	"github.com/tervola/quorate/internal/frontend/nodebackend"
@@ -35,6 +36,7 @@ func (c feedCluster) ReportReadFailure(err error) {
 func (d *dataPlane) newFeed(cluster feedCluster) *feed.Feed {
 	changes := feed.New(d.log, d.store, cluster)
 	changes.SetAccessTimeout(cmp.Or(d.instance.node.options.AccessTimeout, defaultAccessTimeout))
+	changes.SetCacheBytes(d.instance.node.options.Memory.ScaleQueue(feed.DefaultCacheBytes))
 	if source := d.instance.node.options.FeedArchive; source != nil {
 		changes.SetArchive(source)
 	}
@@ -43,10 +45,21 @@ func (d *dataPlane) newFeed(cluster feedCluster) *feed.Feed {
 
 func (c adminCluster) GetConsumers() admin.Consumers { return c.instance.data.feed }
 
+func (w sampleWriter) writeFeed(stats feed.Stats) {
+	w.writeCounter("quorate_feed_pages_total", "CHANGES commands that this node has served.", float64(stats.PageCount))
+	w.writeCounter("quorate_feed_backlog_reads_total", "Reads of the log for consumers that were more than 1 to 2 s behind.",
+		float64(stats.BacklogChunkCount))
+	w.writeGauge("quorate_feed_cache_bytes", "Memory of the change feed's decoded frames.", float64(stats.CachedBytes))
+}
+
 func (w sampleWriter) writeConsumers(ctx context.Context, changes *feed.Feed) {
 	consumers, _ := changes.ListAllConsumers(ctx) // A leader that cannot read has alerts of its own.
 	for _, consumer := range consumers {
+		labels := []string{"consumer", consumer.Name}
+		if consumer.Partition.Count > 0 {
+			labels = append(labels, "partition", strconv.Itoa(consumer.Partition.Index))
+		}
 		w.writeGauge("quorate_consumer_lag_seconds", "Age of a named consumer's cursor, or 0 if no change follows it.",
-			float64(consumer.LagMillis)/1000, "consumer", consumer.Name)
+			float64(consumer.LagMillis)/1000, labels...)
 	}
 }

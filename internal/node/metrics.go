@@ -166,6 +166,7 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	w.writeFlag("quorate_disk_full", "1 if free space is below the reserve.", d.isDiskFull.Load())
 	w.writeMemory(d)
 	w.writeArchive(d.archive)
+	w.writeFeed(d.feed.GetStats())
 	w.writeGauge("quorate_log_bytes", "Size of the log and the orphan logs.", float64(d.log.GetSize()))
 	w.writeGauge("quorate_applied_index", "The last index applied to the store.", float64(d.store.GetApplied().Index))
 	w.writeGauge("quorate_oldest_request_id_age_seconds", "Age of the oldest request ID that the store remembers.",

@@ -16,7 +16,7 @@ import (
 )
 
 // Consumers block in the router, not at a node. A consumer fetches its page without BLOCK, in one of its user's slots.
-// If the page is empty, it joins the watch of its user and table; see watch.go. So the connections, the unread replies
+// If the page is empty, it joins the watch of its user, table and partition; see watch.go. So the connections, the unread replies
 // and the commands that a move repeats follow the number of slots and tables, and not that of the consumers.
 
 const (
@@ -50,7 +50,10 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	blockContext, cancel := context.WithTimeout(ctx, request.Block)
 	defer cancel()
 	defer context.AfterFunc(f.router.server.GetBlockContext(ctx), cancel)() // The consumer gets an empty page.
-	if request.StartsNow || request.Consumer != "" {
+	key := watchKey{l, request.Table, request.Partition}
+	var joined *watch
+	switch {
+	case request.StartsNow || request.Consumer != "":
 		// Only a node can resolve these to a cursor.
 		page, err := f.fetchInSlot(ctx, l, request)
 		if err != nil || len(page.Changes) > 0 || blockContext.Err() != nil {
@@ -59,15 +62,19 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 		request.After = page.Next
 		request.StartsNow = false
 		request.Consumer = ""
-	}
-	key := watchKey{l, request.Table}
-	var joined *watch
-	if request.Block >= minUnfetchedBlock {
+		joined = f.joinWatch(key, request.After)
+	case request.Block < minUnfetchedBlock:
+	case f.watches.isEndCursor(key, request.After):
+		joined = f.joinWatch(key, request.After)
+	default:
 		joined = f.watches.joinCoveringWatch(key, request.After)
 	}
 	for ; ; joined = nil {
 		if joined == nil {
 			page, err := f.fetchInSlot(ctx, l, request)
+			if err == nil {
+				f.watches.recordEndCursor(key, &request, &page)
+			}
 			if len(page.Changes) > 0 || blockContext.Err() != nil || (err != nil && !cursor.IsBehind(err)) {
 				return page, err
 			}
@@ -100,8 +107,15 @@ func (f *feed) fetchInSlot(ctx context.Context, l *login, request api.ChangesReq
 	return f.fetchPage(ctx, l, request)
 }
 
-// fetchPage asks the pool's active node, and then one that can serve the cursor.
+// fetchPage asks the request's standby if it has one, then the pool's active node, and then one that can serve the cursor.
 func (f *feed) fetchPage(ctx context.Context, l *login, request api.ChangesRequest) (api.ChangesPage, error) {
+	if standby := f.router.pool.chooseFeedStandby(&request); standby != nil {
+		page, err := l.relayToStandby(ctx, standby, request)
+		if !isTransient(err) && !cursor.IsTrimmed(err) {
+			return page, err
+		}
+		fairshare.GetTurn(ctx).Release()
+	}
 	page, activeErr := l.relayChanges(ctx, "", request)
 	if !cursor.IsTrimmed(activeErr) && !cursor.IsBehind(activeErr) {
 		return page, activeErr
@@ -135,6 +149,16 @@ func (f *feed) fetchPage(ctx context.Context, l *login, request api.ChangesReque
 
 // relayChanges sends request to the node at address, or to the active one if that is empty.
 func (l *login) relayChanges(ctx context.Context, address string, request api.ChangesRequest) (api.ChangesPage, error) {
+	command := newChangesCommand(&request)
+	command.nodeAddress = address
+	value, err := l.relayCommand(ctx, command)
+	if err != nil {
+		return api.ChangesPage{}, err
+	}
+	return decodeChanges(value)
+}
+
+func newChangesCommand(request *api.ChangesRequest) *relayedCommand {
 	arguments := []string{
 		"CHANGES", request.FormatStart(), "LIMIT", strconv.Itoa(request.Limit),
 		"BLOCK", strconv.FormatInt(request.Block.Milliseconds(), 10),
@@ -145,13 +169,10 @@ func (l *login) relayChanges(ctx context.Context, address string, request api.Ch
 	if request.Table != "" {
 		arguments = append(arguments, "TABLE", request.Table)
 	}
-	command := relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true}
-	command.nodeAddress = address
-	value, err := l.relayCommand(ctx, &command)
-	if err != nil {
-		return api.ChangesPage{}, err
+	if partition := request.Partition; partition.Count > 0 {
+		arguments = append(arguments, "PARTITION", strconv.Itoa(partition.Index), strconv.Itoa(partition.Count))
 	}
-	return decodeChanges(value)
+	return &relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true}
 }
 
 // decodeChanges returns a page that aliases reply.

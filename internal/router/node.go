@@ -49,6 +49,8 @@ type nodeConnection struct {
 	exchangeCount atomic.Int64
 	// isCandidate says that the selector has the connection, and so needs its status and its round trips.
 	isCandidate atomic.Bool
+	// responsivePeriod is nil unless the node's last probe as a standby was timely. It ends at a late one.
+	responsivePeriod atomic.Pointer[activeNodeContext]
 
 	mutex sync.Mutex
 	// roundTrips holds the times of the last probes that were answered, or are 0.
@@ -147,7 +149,7 @@ func (n *nodeConnection) watchStatus() error {
 			return nil
 		}
 		isStandbyDue := isStandbyTick && n.isCandidate.Load()
-		if isStandbyDue && !n.isActive() && n.isProbeDue() {
+		if !n.isActive() && ((isStandbyDue && n.isProbeDue()) || n.hasFeedCommands()) {
 			go n.measureStandby()
 		}
 		if isStandbyDue || n.isActive() || time.Since(n.status.Load().receivedAt) >= idleInterval {
@@ -170,7 +172,10 @@ func (n *nodeConnection) isProbeDue() bool {
 func (n *nodeConnection) measureStandby() {
 	ctx, cancel := context.WithTimeout(n.ctx, standbyStatusInterval)
 	defer cancel()
-	if n.sendProbe(ctx) != nil {
+	lateTimer := time.AfterFunc(standbyProbeTimeout, func() { n.recordStandbyProbe(false) })
+	err := n.sendProbe(ctx)
+	n.recordStandbyProbe(lateTimer.Stop() && err == nil)
+	if err != nil {
 		n.recordRoundTrip(standbyStatusInterval)
 	}
 }

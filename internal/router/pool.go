@@ -27,6 +27,8 @@ type pool struct {
 	usedAt atomic.Int64
 	// activeNodeContext is never nil.
 	activeNodeContext atomic.Pointer[activeNodeContext]
+	// feedStandbys holds the standbys that may get the feed's commands. It is never nil.
+	feedStandbys atomic.Pointer[[]*nodeConnection]
 	// lastFailure explains why the pool has no active node.
 	lastFailure atomic.Pointer[error]
 }
@@ -54,6 +56,7 @@ func newActiveNodeContext(parent context.Context, node *nodeConnection) *activeN
 func (r *Router) newPool() *pool {
 	p := &pool{router: r, routerID: rand.Text(), ctx: r.ctx, activity: make(chan struct{}, 1)}
 	p.activeNodeContext.Store(newActiveNodeContext(p.ctx, nil))
+	p.feedStandbys.Store(new([]*nodeConnection))
 	p.recordFailure(errNotConnected)
 	return p
 }

@@ -217,13 +217,17 @@ func (l *login) relayOnce(
 }
 
 // acquireConnection reuses an idle connection only if mayReuse is set, because the node may have closed it. A new
-// connection replaces an idle one, so the login never has more than it has used at once, whichever nodes they lead to.
+// connection replaces an idle one, unless that is to another node in use and descriptors abound. So the login has no more
+// to each such node than it has used at once.
 func (l *login) acquireConnection(ctx context.Context, address string, mayReuse bool) (*relayConnection, error) {
 	idle := l.takeIdleConnection(func(idle *relayConnection) bool { return mayReuse && idle.address == address })
 	if idle != nil {
 		return idle, nil
 	}
-	if replaced := l.takeIdleConnection(func(*relayConnection) bool { return true }); replaced != nil {
+	replaced := l.takeIdleConnection(func(idle *relayConnection) bool {
+		return idle.address == address || !l.router.pool.isInUse(idle.address) || !l.router.dialer.hasSpareDescriptors()
+	})
+	if replaced != nil {
 		_ = replaced.Close()
 	}
 	dialed, err := l.router.dialer.dial(ctx, address, l.credentials, fairshare.GetOwner(ctx))

@@ -84,6 +84,7 @@ func (p *pool) selectNodes() {
 	for p.ctx.Err() == nil {
 		s.replaceFailedNodes()
 		s.reviewNodes()
+		s.publishFeedStandbys()
 		s.startDials()
 		if s.waitForProbeTime(timer) {
 			s.leaveLaggingNode()

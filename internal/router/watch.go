@@ -17,15 +17,18 @@ const (
 	watchBlock = time.Second
 	// Below minUnfetchedBlock a consumer fetches a page first: its own latest write may reach a watch later.
 	minUnfetchedBlock = 500 * time.Millisecond
+	// endCursorLifetime is how often watchSet.endCursors is emptied.
+	endCursorLifetime = 10 * time.Second
 )
 
 type watchKey struct {
 	login *login
 	// table is empty for every table.
-	table string
+	table     string
+	partition api.Partition
 }
 
-// watch waits at a node for the first change after start, for all blocked consumers of one user and table.
+// watch waits at a node for the first change after start, for all blocked consumers of one user, table and partition.
 type watch struct {
 	start api.Position
 	// ended is closed after err and page have been set. page is empty if it was large, so no consumer that waits for
@@ -43,6 +46,34 @@ type watch struct {
 type watchSet struct {
 	mutex   sync.Mutex
 	watches map[watchKey]*watch
+	// endCursors holds the Next of each key's last page, if that was small and has reached the end of the log. A consumer
+	// that returns with it starts a watch at once, and so needs one command at a node for each page instead of two.
+	endCursors map[watchKey]api.Position
+}
+
+// recordEndCursor takes a page that a node has returned for request.
+func (s *watchSet) recordEndCursor(key watchKey, request *api.ChangesRequest, page *api.ChangesPage) {
+	if len(page.Changes) >= request.Limit || page.EstimateSize() > api.SmallPageBytes {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.endCursors == nil {
+		s.endCursors = map[watchKey]api.Position{}
+		time.AfterFunc(endCursorLifetime, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.endCursors = nil
+		})
+	}
+	s.endCursors[key] = page.Next
+}
+
+func (s *watchSet) isEndCursor(key watchKey, after api.Position) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	endCursor, exists := s.endCursors[key]
+	return exists && endCursor == after
 }
 
 // joinCoveringWatch returns a watch that has passed after, and so proves it to be a valid cursor, or nil.
@@ -86,10 +117,13 @@ func (f *feed) joinWatch(key watchKey, after api.Position) *watch {
 func (f *feed) runWatch(key watchKey, w *watch) {
 	ctx := fairshare.WithOwner(key.login.ctx, fairshare.Owner{User: key.login.credentials.user})
 	ctx, turn := fairshare.WithTurn(ctx, f.discardQueue)
-	request := api.ChangesRequest{After: w.start, Table: key.table, Limit: api.DefaultPageLimit, Block: watchBlock}
+	request := api.ChangesRequest{After: w.start, Table: key.table, Partition: key.partition, Limit: api.DefaultPageLimit, Block: watchBlock}
 	for hasEnded := false; !hasEnded; {
 		page, err := f.fetchPage(ctx, key.login, request)
 		turn.Release()
+		if err == nil {
+			f.watches.recordEndCursor(key, &request, &page)
+		}
 		hasEnded = f.watches.advanceWatch(key, page, err)
 		request.After = page.Next
 	}

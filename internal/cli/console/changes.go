@@ -39,7 +39,11 @@ func (c *Console) PrintChanges(page client.ChangesPage) error {
 			changes[i].ExpiresAt = new(change.ExpiresAt.UnixMilli())
 		}
 	}
-	return c.printResult(map[string]any{"changes": changes, "next": page.Next}, func(r report) {
+	result := map[string]any{"changes": changes, "next": page.Next}
+	if page.Partition.Count > 0 {
+		result["partition"] = page.Partition
+	}
+	return c.printResult(result, func(r report) {
 		for i, change := range page.Changes {
 			r.addRow(change.Position, changes[i].Operation, change.Table, change.Key, string(change.Value))
 			if change.Error != "" {
@@ -49,9 +53,17 @@ func (c *Console) PrintChanges(page client.ChangesPage) error {
 	})
 }
 
-// PrintChangesCursor says on Diagnostics that the printed changes end at next, before the end of the feed.
-func (c *Console) PrintChangesCursor(next client.Position) {
-	c.printNote("More changes may follow: continue from position %v.", next)
+// PrintChangesCursor says on Diagnostics that the printed changes end with page, before the end of the feed.
+func (c *Console) PrintChangesCursor(page client.ChangesPage) {
+	c.printNote("More changes may follow%s: continue from position %v.", formatPartition(" in partition ", page.Partition), page.Next)
+}
+
+// formatPartition returns the empty string for the zero partition.
+func formatPartition(prefix string, partition client.Partition) string {
+	if partition.Count == 0 {
+		return ""
+	}
+	return prefix + partition.String()
 }
 
 // PrintConsumers prints the named consumers of the change feed.
@@ -60,7 +72,8 @@ func (c *Console) PrintConsumers(consumers []client.Consumer) error {
 		r.addRow("CONSUMER", "USER", "TABLE", "POSITION", "LAG")
 		for _, consumer := range consumers {
 			lag := time.Duration(consumer.LagMillis) * time.Millisecond
-			r.addRow(consumer.Name, cmp.Or(consumer.User, "-"), cmp.Or(consumer.Table, "*"), consumer.Position, lag)
+			name := consumer.Name + formatPartition(" ", consumer.Partition)
+			r.addRow(name, cmp.Or(consumer.User, "-"), cmp.Or(consumer.Table, "*"), consumer.Position, lag)
 		}
 	})
 }

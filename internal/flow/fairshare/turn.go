@@ -1,6 +1,7 @@
 package fairshare
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -77,8 +78,15 @@ func (q *UserQueue) HasWaiters(user string) bool {
 // it, and the code that sends the reply releases it. Only one goroutine at a time may call Take.
 type Turn struct {
 	// queue is nil for a request without a limit.
+	queue *UserQueue
+	// BacklogQueue, unless nil, has the slots of TakeForBacklog. Set it before the first use.
+	BacklogQueue *UserQueue
+	slot         atomic.Pointer[turnSlot]
+}
+
+type turnSlot struct {
 	queue   *UserQueue
-	release atomic.Pointer[func()]
+	release func()
 }
 
 type turnKey struct{}
@@ -98,26 +106,39 @@ func GetTurn(ctx context.Context) *Turn {
 }
 
 // Take waits for a slot on behalf of ctx's owner, unless the turn has one.
-func (t *Turn) Take(ctx context.Context) (err error) {
+func (t *Turn) Take(ctx context.Context) error { return t.takeSlot(ctx, t.queue) }
+
+// TakeForBacklog is Take for a request that may hold its slot for long, and must not delay the others by that.
+func (t *Turn) TakeForBacklog(ctx context.Context) error {
+	return t.takeSlot(ctx, cmp.Or(t.BacklogQueue, t.queue))
+}
+
+func (t *Turn) takeSlot(ctx context.Context, queue *UserQueue) (err error) {
 	if t.IsTaken() {
 		return nil
 	}
 	release := func() {}
-	if t.queue != nil {
-		release, err = t.queue.Acquire(ctx, GetOwner(ctx))
+	if queue != nil {
+		release, err = queue.Acquire(ctx, GetOwner(ctx))
 	}
 	if err == nil {
-		t.release.Store(&release)
+		t.slot.Store(&turnSlot{queue, release})
 	}
 	return err
 }
 
 // IsTaken reports whether the turn has a slot.
-func (t *Turn) IsTaken() bool { return t.release.Load() != nil }
+func (t *Turn) IsTaken() bool { return t.slot.Load() != nil }
+
+// HasWaiters reports whether the turn has a slot of a kind for which another request of user waits.
+func (t *Turn) HasWaiters(user string) bool {
+	slot := t.slot.Load()
+	return slot != nil && slot.queue != nil && slot.queue.HasWaiters(user)
+}
 
 // Release frees the slot, if the turn has one.
 func (t *Turn) Release() {
-	if release := t.release.Swap(nil); release != nil {
-		(*release)()
+	if slot := t.slot.Swap(nil); slot != nil {
+		slot.release()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/storage/archive"
 )
@@ -91,13 +92,13 @@ func (r *archiveReader) addSegment(segment *archive.Segment) {
 type archiveError struct{ error }
 
 // listArchivedFrames returns about readBytes of segment's frames, from the one that holds index.
-func listArchivedFrames(segment *archive.Segment, index uint64) (shared []*sharedFrame) {
+func listArchivedFrames(segment *archive.Segment, index uint64) (frames []logentry.Frame) {
 	size := 0
 	for i := 0; i < len(segment.Frames) && size < readBytes; i++ {
 		if frame := &segment.Frames[i]; frame.LastIndex >= index {
-			shared = append(shared, &sharedFrame{Frame: *frame, effects: segment, decode: frame.DecodeEntries})
+			frames = append(frames, *frame)
 			size += len(frame.Data)
 		}
 	}
-	return shared
+	return frames
 }

@@ -1,11 +1,13 @@
 // Package feed serves CHANGES from a node's own log, up to its applied position, and from the archive before that log.
 // Applied entries are never rolled back and are the same on every node, so a cursor stays valid across nodes and
-// failovers. See journal/change-feed.md.
+// failovers. See journal/change-feed.md and journal/feed-at-scale.md.
 package feed
 
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,9 +22,9 @@ import (
 )
 
 const (
-	// maxConcurrentReads bounds the cores and the memory that consumers take from the commit path.
-	maxConcurrentReads = 2
-	pollInterval       = 10 * time.Millisecond
+	// maxBacklogReads bounds the cores and the memory that consumers who are behind take from the commit path.
+	maxBacklogReads = 2
+	pollInterval    = 10 * time.Millisecond
 	// applyTimeout bounds the wait for the node to apply writes that a client may already know of.
 	applyTimeout = 500 * time.Millisecond
 )
@@ -65,21 +67,42 @@ type Feed struct {
 	consumers *consumers.Registry
 	// archiveReader is nil without an archive.
 	archiveReader *archiveReader
-	readSlots     fairshare.Queue
-	lagMark       lagMark
-	cache         frameCache
-	unappliedScan unappliedScan
-	waitSet       waitSet
+	// liveReadMutex admits one reader to the end of the log, so each frame is decoded once.
+	liveReadMutex    sync.Mutex
+	backlogReadSlots fairshare.Queue
+	lagMark          lagMark
+	cache            chunkCache
+	tables           atomic.Pointer[tableIndex]
+	unappliedScan    unappliedScan
+	waitSet          waitSet
 	// failureReports limits the calls of Cluster.ReportReadFailure.
 	failureReports rate.Sometimes
 	accessTimeout  time.Duration
+	pageCount      atomic.Uint64
+}
+
+// Stats describes a Feed for the metrics.
+type Stats struct {
+	// PageCount counts the calls of ReadChanges that have ended. BacklogChunkCount counts the reads of the log for
+	// consumers that were behind.
+	PageCount, BacklogChunkCount uint64
+	CachedBytes                  int
+}
+
+// GetStats is safe for concurrent use.
+func (f *Feed) GetStats() Stats {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	live, backlog := &f.cache.queues[tierLive], &f.cache.queues[tierBacklog]
+	return Stats{f.pageCount.Load(), backlog.addedCount, live.byteCount + backlog.byteCount}
 }
 
 // New returns a Feed.
 func New(log Log, store Store, cluster Cluster) *Feed {
 	return &Feed{
 		log: log, store: store, cluster: cluster, consumers: consumers.NewRegistry(cluster),
-		readSlots: fairshare.Queue{SlotCount: maxConcurrentReads}, failureReports: rate.Sometimes{Interval: time.Second},
+		backlogReadSlots: fairshare.Queue{SlotCount: maxBacklogReads}, cache: chunkCache{store: store, maxBytes: DefaultCacheBytes},
+		failureReports: rate.Sometimes{Interval: time.Second},
 	}
 }
 
@@ -87,6 +110,9 @@ func New(log Log, store Store, cluster Cluster) *Feed {
 func (f *Feed) SetArchive(source Archive) {
 	f.archiveReader = &archiveReader{archive: source, downloadSlot: fairshare.Queue{SlotCount: 1}}
 }
+
+// SetCacheBytes bounds the decoded frames. Call it before ReadChanges.
+func (f *Feed) SetCacheBytes(maxBytes int) { f.cache.maxBytes = maxBytes }
 
 // SetAccessTimeout bounds how long a node that is behind serves pages with changes. The default of 0 is no limit.
 // Call it before ReadChanges.
@@ -97,6 +123,7 @@ func (f *Feed) SetAccessTimeout(timeout time.Duration) { f.accessTimeout = timeo
 // grows beyond api.SmallPageBytes.
 func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
 	page, err := f.readPage(ctx, request)
+	f.pageCount.Add(1)
 	if failure, isDiskError := errors.AsType[diskError](err); isDiskError {
 		f.failureReports.Do(func() { f.cluster.ReportReadFailure(failure.error) })
 		return api.ChangesPage{}, cursor.NewReadError(page.Next)
@@ -112,7 +139,7 @@ func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.Ch
 	}
 	reader := pageReader{Feed: f, request: request, page: api.ChangesPage{Next: request.After}}
 	reader.turn = fairshare.GetTurn(ctx)
-	table := f.cluster.GetState().FindTable(request.Table)
+	table := f.getTables().findTable(request.Table)
 	if err = reader.fillPage(ctx, blockDeadline); err == nil && len(reader.page.Changes) > 0 {
 		err = f.checkLagDuration(ctx)
 	}
@@ -178,7 +205,7 @@ func (r *pageReader) waitForChanges(ctx context.Context, deadline time.Time) (er
 	defer cancel()
 	for isLast := false; !isLast && err == nil && len(r.page.Changes) == 0; {
 		isLast = blockContext.Err() != nil
-		wait := r.joinWait(r.request.Table)
+		wait := r.joinWait(waitKey{r.request.Table, r.request.Partition})
 		err = r.readApplied(ctx)
 		if !isLast && err == nil && len(r.page.Changes) == 0 {
 			var retry <-chan time.Time

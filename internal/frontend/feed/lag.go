@@ -35,6 +35,7 @@ func (f *Feed) describeConsumers(listed []consumers.Consumer) []api.Consumer {
 	for i, consumer := range listed {
 		described[i] = api.Consumer{
 			Name: consumer.Name, User: consumer.User, Table: consumer.Table, Position: consumer.Position,
+			Partition: api.Partition{Index: consumer.PartitionIndex, Count: consumer.PartitionCount},
 		}
 		if lastWriteIndexes[consumer.Table] > consumer.Position.Index {
 			described[i].LagMillis = max(f.store.GetAppliedMillis()-consumer.UnixMillis, 0)

@@ -158,8 +158,8 @@ func (f *Feed) checkLeaderForWaits() {
 	if err == nil || isOverload(err) {
 		return
 	}
-	for tableName, wait := range set.waits {
+	for key, wait := range set.waits {
 		wait.err = err
-		set.endWait(tableName)
+		set.endWait(key)
 	}
 }

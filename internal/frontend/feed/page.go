@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/feed/cursor"
@@ -43,9 +42,10 @@ func (r *pageReader) canGrow() bool { return !r.isFull() && !r.needsTurn }
 
 // readApplied extends the page until it is full or reaches the position that is applied at the call.
 func (r *pageReader) readApplied(ctx context.Context) error {
-	applied, state := r.store.GetApplied(), r.cluster.GetState()
+	applied, tables := r.store.GetApplied(), r.getTables()
+	state := tables.State
 	r.isBehind = false
-	if err := r.checkTableOfCursor(state); err != nil {
+	if err := r.checkTableOfCursor(tables); err != nil {
 		return err
 	}
 	if next := r.page.Next; !state.History.Contains(next) {
@@ -57,16 +57,13 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 	}
 	lastWriteIndex := uint64(math.MaxUint64)
 	if r.namesAllTables(state) {
-		lastWriteIndex = r.store.GetLastWriteIndex(findTableID(state, r.request.Table))
+		lastWriteIndex = r.store.GetLastWriteIndex(tables.findTableID(r.request.Table))
 	}
 	for hasMore := true; hasMore && r.page.Next.Index < min(applied.Index, lastWriteIndex); {
-		var err error
-		hasMore, err = r.visitFrames(ctx, r.page.Next.Index+1, !r.selectsOldest(), func(frame *sharedFrame) (bool, error) {
-			if frame.LastIndex > applied.Index || !state.History.Contains(frame.Last()) {
-				return false, nil
-			}
-			return r.addFrame(state, frame)
-		})
+		loaded, chunkTier, err := r.loadChunk(ctx, r.page.Next.Index+1, !r.selectsOldest())
+		if hasMore = loaded != nil; hasMore {
+			hasMore, err = r.addChunk(tables, loaded, applied.Index)
+		}
 		if errors.Is(err, storage.ErrTrimmed) {
 			hasMore, err = true, r.skipTrimmed()
 		}
@@ -77,8 +74,12 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 			return err
 		}
 		if r.needsTurn {
+			takeTurn := r.turn.Take
+			if chunkTier == tierBacklog {
+				takeTurn = r.turn.TakeForBacklog
+			}
 			// The node applies the latest writes while the page waits, and not while it holds the turn.
-			if err := cmp.Or(r.findLatestWrite(), r.turn.Take(ctx)); err != nil {
+			if err := cmp.Or(r.findLatestWrite(), takeTurn(ctx)); err != nil {
 				return err
 			}
 			r.needsTurn = false
@@ -123,81 +124,63 @@ func (r *pageReader) skipTrimmed() error {
 	return markDiskError(err)
 }
 
-// addFrame adds whole entries, and reports whether the page can continue with the next frame.
-func (r *pageReader) addFrame(state *metadata.State, frame *sharedFrame) (bool, error) {
-	entries, err := frame.decode()
-	if err != nil {
-		return false, diskError{err}
+// addChunk adds whole entries of c, up to appliedIndex, and reports whether the page can continue with the next chunk.
+func (r *pageReader) addChunk(tables *tableIndex, c *chunk, appliedIndex uint64) (bool, error) {
+	afterIndex, partition := r.page.Next.Index, r.request.Partition
+	// If the control state lags the log, a later read names the table.
+	end := api.Position{Epoch: c.last.Epoch, Index: min(appliedIndex, c.findLastNamedIndex(afterIndex, tables.NextTable))}
+	if end.Index == afterIndex || !tables.History.Contains(end) {
+		return false, nil
 	}
-	aborted, err := frame.effects.ListAborted(frame.FirstIndex, frame.LastIndex)
-	if err != nil {
-		return false, diskError{err}
-	}
-	isTableUnknown := func(write logentry.Write) bool { return write.Table >= state.NextTable }
-	for index := r.page.Next.Index + 1; err == nil && index <= frame.LastIndex && r.canGrow(); index++ {
-		logged := &entries[index-frame.FirstIndex]
-		if slices.ContainsFunc(logged.Writes, isTableUnknown) {
-			return false, nil // The control state lags the log. A later read names the table.
-		}
-		r.needsTurn = !r.turn.IsTaken() && r.estimateSizeWith(state, logged) > api.SmallPageBytes
-		if r.needsTurn {
-			break
-		}
-		r.page.Next = api.Position{Epoch: frame.Epoch, Index: index}
-		if _, isAborted := slices.BinarySearch(aborted, index); !isAborted {
-			err = r.addEntry(state, frame, logged)
-		}
-	}
-	return r.canGrow(), err
-}
-
-// findSelectedTable returns the table of write, or nil if the request does not select it.
-func (r *pageReader) findSelectedTable(state *metadata.State, write *logentry.Write) *metadata.Table {
-	table := state.GetTable(write.Table)
-	if table == nil || metadata.IsInternalTable(table.Name) {
-		return nil
-	}
-	if r.request.Table != "" && table.Name != r.request.Table {
-		return nil
-	}
-	return table
-}
-
-// estimateSizeWith returns the size that the page would have with logged, without decompressing its values.
-func (r *pageReader) estimateSizeWith(state *metadata.State, logged *logentry.Entry) int {
-	size := r.byteCount + api.ChangeOverheadBytes*len(r.page.Changes)
-	for i := range logged.Writes {
-		if write := &logged.Writes[i]; r.findSelectedTable(state, write) != nil {
-			size += api.ChangeOverheadBytes + len(write.Key) + storedvalue.GetSize(write.Value)
-		}
-	}
-	return size
-}
-
-// addEntry adds logged, the entry of frame at page.Next.
-func (r *pageReader) addEntry(state *metadata.State, frame *sharedFrame, logged *logentry.Entry) (err error) {
-	position := r.page.Next
-	version, superseded := position, []uint32(nil)
-	if logged.Kind == logentry.KindMerged || logged.Kind == logentry.KindResumed {
-		version = logged.Version
-		if superseded, err = frame.effects.ListSuperseded(position.Index); err != nil {
-			return diskError{err}
-		}
-	}
-	for offset := range logged.Writes {
-		write := &logged.Writes[offset]
-		table := r.findSelectedTable(state, write)
-		if table == nil || slices.Contains(superseded, uint32(offset)) {
+	selected := make([]*effectiveWrite, 0, 8)
+	for _, reference := range c.listReferences(tables.findTableID(r.request.Table), afterIndex, end.Index) {
+		if !partition.ContainsHash(reference.keyHash) || tables.clientTableNames[reference.table] == "" {
 			continue
 		}
-		row, err := r.loadRow(frame, write)
+		write := &c.writes[reference.offset]
+		if len(selected) > 0 && selected[0].index != write.index {
+			if err := r.addEntry(tables, c, selected); err != nil || !r.canGrow() {
+				return false, err
+			}
+			selected = selected[:0]
+		}
+		selected = append(selected, write)
+	}
+	if len(selected) > 0 {
+		if err := r.addEntry(tables, c, selected); err != nil || !r.canGrow() {
+			return false, err
+		}
+	}
+	r.page.Next = end
+	return end == c.last, nil
+}
+
+// addEntry adds the selected writes of one entry of c, unless that sets needsTurn.
+func (r *pageReader) addEntry(tables *tableIndex, c *chunk, selected []*effectiveWrite) error {
+	background.Yield()
+	byteCount := r.byteCount
+	for _, write := range selected {
+		byteCount += len(write.Key) + storedvalue.GetSize(write.Value)
+	}
+	estimatedSize := byteCount + api.ChangeOverheadBytes*(len(r.page.Changes)+len(selected))
+	if r.needsTurn = !r.turn.IsTaken() && estimatedSize > api.SmallPageBytes; r.needsTurn {
+		return nil
+	}
+	entry, position := selected[0].entry, api.Position{Epoch: c.last.Epoch, Index: selected[0].index}
+	version := position
+	if isCopy(entry) {
+		version = entry.Version
+	}
+	r.page.Next, r.byteCount = position, byteCount
+	for _, write := range selected {
+		row, err := r.loadRow(c, write)
 		if err != nil {
 			return err
 		}
-		r.byteCount += len(row.key) + storedvalue.GetSize(write.Value)
 		r.page.Changes = append(r.page.Changes, api.Change{
-			Position: position, Version: version, Table: table.Name, Delete: write.Delete, Key: row.key, Value: row.value,
-			UnixMillis: frame.UnixMillis, User: logged.User, ExpiresAt: write.ExpiresAt, Error: row.errorText,
+			Position: position, Version: version, Table: tables.clientTableNames[write.Table], Delete: write.Delete,
+			Key: row.key, Value: row.value, UnixMillis: write.unixMillis, User: entry.User, ExpiresAt: write.ExpiresAt,
+			Error: row.errorText,
 		})
 	}
 	return nil

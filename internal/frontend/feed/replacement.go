@@ -12,21 +12,21 @@ import (
 // same name. No cursor of the former reaches its drop in the log, and every cursor of the latter has reached its
 // metadata.Table.ReplacesAfter, which lies between the two.
 
-// getReplacementPosition returns zero unless state has a table called name that replaces another.
-func getReplacementPosition(state *metadata.State, name string) api.Position {
-	if table := state.FindTable(name); table != nil {
+// getReplacementPosition returns zero unless there is a table called name that replaces another.
+func (t *tableIndex) getReplacementPosition(name string) api.Position {
+	if table := t.findTable(name); table != nil {
 		return table.ReplacesAfter
 	}
 	return api.Position{}
 }
 
 // checkTableOfCursor returns an error unless the request's cursor is one of the present table of its name.
-func (r *pageReader) checkTableOfCursor(state *metadata.State) error {
+func (r *pageReader) checkTableOfCursor(tables *tableIndex) error {
 	name, after := r.request.Table, r.request.After
-	if err := checkTable(state, name); err != nil || after == (api.Position{}) {
+	if err := tables.checkTable(name); err != nil || after == (api.Position{}) {
 		return err
 	}
-	if after.Less(getReplacementPosition(state, name)) {
+	if after.Less(tables.getReplacementPosition(name)) {
 		advice := cursor.ReloadAdvice
 		if r.request.Consumer != "" {
 			advice = cursor.ConsumerReloadAdvice
@@ -61,7 +61,7 @@ func (r *pageReader) explainDrop(ctx context.Context, name string) error {
 	case state.FindTable(name) == nil:
 		return api.Errorf(api.CodeErr, "table %q was dropped", name)
 	}
-	if err := r.checkTableOfCursor(state); err != nil {
+	if err := r.checkTableOfCursor(newTableIndex(state)); err != nil {
 		return err
 	}
 	return api.Errorf(api.CodeRefused, "this node has read an earlier table called %q", name).WithReason(api.ErrorBehind)
@@ -69,7 +69,7 @@ func (r *pageReader) explainDrop(ctx context.Context, name string) error {
 
 // skipReplacedTable returns position, or else the first cursor of the table called name.
 func (f *Feed) skipReplacedTable(ctx context.Context, position api.Position, name string) (api.Position, error) {
-	first := getReplacementPosition(f.cluster.GetState(), name)
+	first := f.getTables().getReplacementPosition(name)
 	if !position.Less(first) {
 		return position, nil
 	}

@@ -17,7 +17,7 @@ import (
 
 // findStart returns the position after which request's page starts.
 func (f *Feed) findStart(ctx context.Context, request *api.ChangesRequest) (api.Position, error) {
-	table := f.cluster.GetState().FindTable(request.Table)
+	table := f.getTables().findTable(request.Table)
 	if request.Table != "" && (table == nil || f.store.IsDropped(table.ID)) {
 		// This node may have missed the table's creation.
 		if _, err := f.cluster.FetchState(ctx); err != nil {
@@ -99,11 +99,11 @@ func (f *Feed) waitUntilApplied(
 
 // advanceConsumer saves request.After as the cursor of request.Consumer, unless the saved one is later.
 func (f *Feed) advanceConsumer(ctx context.Context, request *api.ChangesRequest) (api.Position, error) {
-	state := f.cluster.GetState()
-	if err := checkTable(state, request.Table); err != nil {
+	tables := f.getTables()
+	if err := tables.checkTable(request.Table); err != nil {
 		return api.Position{}, err
 	}
-	if err := f.checkNotForeign(ctx, state, request.After); err != nil {
+	if err := f.checkNotForeign(ctx, tables.State, request.After); err != nil {
 		return api.Position{}, err
 	}
 	// Only an applied position is saved, because no failover can remove that from the history.
@@ -115,6 +115,7 @@ func (f *Feed) advanceConsumer(ctx context.Context, request *api.ChangesRequest)
 		return api.Position{}, newHistoryError(request.After)
 	}
 	update := consumers.Consumer{Name: request.Consumer, User: fairshare.GetOwner(ctx).User, Table: request.Table}
+	update.PartitionIndex, update.PartitionCount = request.Partition.Index, request.Partition.Count
 	update.Cursor = f.newCursor(ctx, request.After)
 	position, err := f.consumers.AdvanceCursor(ctx, update, func() (consumers.Cursor, error) {
 		findPosition := f.findOldestPosition
@@ -160,21 +161,18 @@ func (f *Feed) findFirstPosition(ctx context.Context) (api.Position, error) {
 func (f *Feed) newCursor(ctx context.Context, position api.Position) consumers.Cursor {
 	// A frame has the time 0 if it precedes the cluster's time.
 	result := consumers.Cursor{Position: position, UnixMillis: cmp.Or(f.store.GetAppliedMillis(), time.Now().UnixMilli())}
-	if position.Index < f.store.GetApplied().Index {
-		// The page's own read of that frame reports any error.
-		_, _ = f.visitFrames(ctx, position.Index+1, position.Index > 0, func(frame *sharedFrame) (bool, error) {
-			result.UnixMillis = cmp.Or(frame.UnixMillis, result.UnixMillis)
-			return frame.UnixMillis == 0, nil
-		})
+	for index := position.Index; index < f.store.GetApplied().Index; {
+		loaded, _, _ := f.loadChunk(ctx, index+1, position.Index > 0) // The page's own read reports any error.
+		if loaded == nil {
+			break
+		}
+		if unixMillis := loaded.findTime(index); unixMillis != 0 {
+			result.UnixMillis = unixMillis
+			break
+		}
+		index = loaded.last.Index
 	}
 	return result
-}
-
-func checkTable(state *metadata.State, name string) error {
-	if name != "" && state.FindTable(name) == nil {
-		return metadata.NewUnknownError("table", name)
-	}
-	return nil
 }
 
 func newHistoryError(position api.Position) error {

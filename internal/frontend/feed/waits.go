@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -8,14 +9,20 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// Blocked consumers do not poll. Those of one table share a wait, and one goroutine checks each wait once per
-// pollInterval, by asking the store where the table was last written. So the cost follows the number of tables, and
-// not that of the consumers or of other tables' writes. The wait also records how far its table stayed idle, which
-// saves its consumers from reading that part of the log when they wake.
+// Blocked consumers do not poll. Those of one table and partition share a wait, and one goroutine checks each wait once
+// per pollInterval, by asking the store where the table was last written. Only for the partitions of a written table
+// does it look at the log, once for all of them. So a consumer wakes only for a change of its own. The wait also records
+// how far it stayed idle, which saves its consumers from reading that part of the log when they wake.
 
-// tableWait lasts until its table is written, the control state can name more epochs or tables, or
+type waitKey struct {
+	// table is empty for every table.
+	table     string
+	partition api.Partition
+}
+
+// changeWait lasts until its key selects a write, the control state can name more epochs or tables, or
 // checkLeader fails.
-type tableWait struct {
+type changeWait struct {
 	// table is nil for the consumers of all tables.
 	table *api.TableID
 	state *metadata.State
@@ -25,49 +32,50 @@ type tableWait struct {
 	// startIndex was applied when the wait began.
 	startIndex uint64
 
-	// waitSet.mutex guards these. The table has no write in (startIndex, idleThrough].
+	// waitSet.mutex guards these. The key selects no write in (startIndex, idleThrough].
 	idleThrough   api.Position
 	consumerCount int
 }
 
 type waitSet struct {
 	mutex sync.Mutex
-	// waits is keyed by table name. checkWaits is scheduled exactly while it is not nil.
-	waits map[string]*tableWait
+	// checkWaits is scheduled or running exactly while waits is not nil.
+	waits map[waitKey]*changeWait
 	// isCheckingLeader is set while checkLeaderForWaits runs, which last ended at leaderCheckedAt.
 	isCheckingLeader bool
 	leaderCheckedAt  time.Time
 }
 
-func (s *waitSet) endWait(tableName string) {
-	close(s.waits[tableName].ended)
-	delete(s.waits, tableName)
+func (s *waitSet) endWait(key waitKey) {
+	close(s.waits[key].ended)
+	delete(s.waits, key)
 }
 
 // joinWait must precede the read whose empty result the consumer waits on. Call leaveWait afterwards.
-func (f *Feed) joinWait(tableName string) *tableWait {
+func (f *Feed) joinWait(key waitKey) *changeWait {
 	set := &f.waitSet
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if set.waits == nil {
-		set.waits = map[string]*tableWait{}
+		set.waits = map[waitKey]*changeWait{}
+		f.cache.recordUse()
 		time.AfterFunc(pollInterval, f.checkWaits)
 	}
-	wait := set.waits[tableName]
+	wait := set.waits[key]
 	if wait == nil {
-		state, applied := f.cluster.GetState(), f.store.GetApplied()
-		wait = &tableWait{
-			table: findTableID(state, tableName), state: state, ended: make(chan struct{}),
+		tables, applied := f.getTables(), f.store.GetApplied()
+		wait = &changeWait{
+			table: tables.findTableID(key.table), state: tables.State, ended: make(chan struct{}),
 			startIndex: applied.Index, idleThrough: applied,
 		}
-		set.waits[tableName] = wait
+		set.waits[key] = wait
 	}
 	wait.consumerCount++
 	return wait
 }
 
 // leaveWait returns wait's idleThrough.
-func (f *Feed) leaveWait(wait *tableWait) api.Position {
+func (f *Feed) leaveWait(wait *changeWait) api.Position {
 	f.waitSet.mutex.Lock()
 	defer f.waitSet.mutex.Unlock()
 	wait.consumerCount--
@@ -75,14 +83,21 @@ func (f *Feed) leaveWait(wait *tableWait) api.Position {
 }
 
 func (f *Feed) checkWaits() {
+	f.cache.recordUse()
+	state, applied := f.cluster.GetState(), f.store.GetApplied()
+	chunks := f.loadLiveChunks(f.findUncheckedIndex(applied.Index), applied.Index)
 	set := &f.waitSet
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	state, applied := f.cluster.GetState(), f.store.GetApplied()
-	for tableName, wait := range set.waits {
+	for key, wait := range set.waits {
+		if wait.idleThrough.Index > applied.Index && wait.idleThrough.Index <= f.store.GetApplied().Index {
+			continue // It has begun during this check.
+		}
 		hasNewNames := state.NextTable != wait.state.NextTable || len(state.History) != len(wait.state.History)
-		if wait.consumerCount == 0 || hasNewNames || f.store.GetLastWriteIndex(wait.table) > wait.idleThrough.Index {
-			set.endWait(tableName)
+		mayHaveWrite := f.isTableWritten(wait) &&
+			(key.partition.Count == 0 || !wait.isIdleIn(chunks, key.partition, applied.Index))
+		if wait.consumerCount == 0 || hasNewNames || mayHaveWrite {
+			set.endWait(key)
 		} else {
 			wait.idleThrough = applied
 		}
@@ -98,10 +113,51 @@ func (f *Feed) checkWaits() {
 	}
 }
 
-// findTableID returns nil, which selects all tables, unless state has a table called name.
-func findTableID(state *metadata.State, name string) *api.TableID {
-	if table := state.FindTable(name); table != nil {
-		return &table.ID
+func (f *Feed) isTableWritten(wait *changeWait) bool {
+	return f.store.GetLastWriteIndex(wait.table) > wait.idleThrough.Index
+}
+
+// findUncheckedIndex returns the lowest idleThrough of the partitions of written tables, and at most appliedIndex.
+func (f *Feed) findUncheckedIndex(appliedIndex uint64) uint64 {
+	f.waitSet.mutex.Lock()
+	defer f.waitSet.mutex.Unlock()
+	index := appliedIndex
+	for key, wait := range f.waitSet.waits {
+		if key.partition.Count > 0 && wait.idleThrough.Index < index && f.isTableWritten(wait) {
+			index = wait.idleThrough.Index
+		}
 	}
-	return nil
+	return index
+}
+
+// loadLiveChunks returns consecutive chunks for (afterIndex, lastIndex], or nil if the live tier cannot supply them. The
+// consumers then wake, and get any error from their own reads.
+func (f *Feed) loadLiveChunks(afterIndex, lastIndex uint64) (chunks []*chunk) {
+	for byteCount := 0; afterIndex < lastIndex; {
+		loaded, indexTier := f.cache.findChunk(afterIndex + 1)
+		if loaded == nil && indexTier == tierLive {
+			loaded, _ = f.readLiveChunk(afterIndex + 1)
+		}
+		if loaded == nil || byteCount > f.cache.maxBytes/4 {
+			return nil
+		}
+		chunks = append(chunks, loaded)
+		afterIndex = loaded.last.Index
+		byteCount += loaded.byteCount
+	}
+	return chunks
+}
+
+// isIdleIn reports whether chunks, which end at or after lastIndex, prove that w's table has no write in partition from
+// idleThrough to lastIndex.
+func (w *changeWait) isIdleIn(chunks []*chunk, partition api.Partition, lastIndex uint64) bool {
+	afterIndex := w.idleThrough.Index
+	if afterIndex == lastIndex {
+		return true
+	}
+	isSelected := func(reference writeReference) bool { return partition.ContainsHash(reference.keyHash) }
+	hasWrite := func(c *chunk) bool {
+		return c.last.Index > afterIndex && slices.ContainsFunc(c.listReferences(w.table, afterIndex, lastIndex), isSelected)
+	}
+	return len(chunks) > 0 && chunks[0].firstIndex <= afterIndex+1 && !slices.ContainsFunc(chunks, hasWrite)
 }

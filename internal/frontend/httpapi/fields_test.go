@@ -42,6 +42,12 @@ func listFieldValues(t *testing.T, schemas map[string]schema, field schema) fiel
 		values = fieldValues{[2]string{`"1:2"`, `"1:3"`}, []string{`""`, `"1"`, `"1:-2"`, `"1:2:3"`, `" 1:2"`, `0`}}
 	case name == "FeedPosition":
 		values = fieldValues{[2]string{`"0:0"`, `"$"`}, []string{`""`, `"1"`, `"1:-2"`, `"1:2:3"`, `" 1:2"`, `"$$"`, `0`}}
+	case name == "Partition":
+		values.valid = [2]string{`{"index": 0, "count": 2}`, `{"index": 1, "count": 2}`}
+		values.invalid = []string{
+			`{}`, `"0/2"`, `{"count": 2}`, `{"index": 0}`, `{"index": 0, "count": 0}`, `{"index": 2, "count": 2}`,
+			`{"index": -1, "count": 2}`, `{"index": 0, "count": 513}`, `{"index": 0, "count": 2, "other": 1}`,
+		}
 	case name == "Snapshot":
 		values = fieldValues{[2]string{`"s1-2-3"`, `"s1-2-4"`}, []string{`""`, `"1:2"`, `0`}}
 	case name == "Bytes":

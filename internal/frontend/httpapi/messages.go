@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
 	"github.com/tervola/quorate/internal/codec/document"
@@ -88,11 +89,29 @@ type cancelRequest struct {
 }
 
 type changesRequest struct {
-	Position    nonEmptyString `json:"position"`
-	Consumer    nonEmptyString `json:"consumer"`
-	Table       nonEmptyString `json:"table"`
-	Limit       *int           `json:"limit"`
-	BlockMillis uint32         `json:"block_ms"`
+	Position    nonEmptyString     `json:"position"`
+	Consumer    nonEmptyString     `json:"consumer"`
+	Table       nonEmptyString     `json:"table"`
+	Partition   *partitionSelector `json:"partition"`
+	Limit       *int               `json:"limit"`
+	BlockMillis uint32             `json:"block_ms"`
+}
+
+// partitionSelector has no default index, with which every worker that omits it would get the same share.
+type partitionSelector struct {
+	Index *int `json:"index"`
+	Count *int `json:"count"`
+}
+
+func (s *partitionSelector) convertPartition() (api.Partition, error) {
+	switch {
+	case s == nil:
+		return api.Partition{}, nil
+	case s.Index == nil || s.Count == nil:
+		return api.Partition{}, errors.New("partition needs both index and count")
+	}
+	partition := api.Partition{Index: *s.Index, Count: *s.Count}
+	return partition, partition.Validate()
 }
 
 type errorReply struct {

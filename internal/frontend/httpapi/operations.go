@@ -165,8 +165,12 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 	if message.Position == "" {
 		return nil, errMissingPosition
 	}
+	partition, err := message.Partition.convertPartition()
+	if err != nil {
+		return nil, err
+	}
 	request := api.ChangesRequest{
-		Consumer: string(message.Consumer), Table: string(message.Table),
+		Consumer: string(message.Consumer), Table: string(message.Table), Partition: partition,
 		Limit: getOrDefault(message.Limit, api.DefaultPageLimit),
 		Block: time.Duration(message.BlockMillis) * time.Millisecond,
 	}

@@ -48,7 +48,7 @@ const (
 		" (PUT ... | DELETE ... | ADD ... | PATCH ... | CHECK table key (" + conditionSyntax + " | IF ...))..."
 	getSyntax     = "GET table key " + fieldsSyntax + " " + consistencySyntax
 	rangeSyntax   = "RANGE table start end [LIMIT n] [REVERSE] [WITHTTL] " + consistencySyntax
-	changesSyntax = "CHANGES (position | $) [CONSUMER name] [TABLE table] [LIMIT n] [BLOCK milliseconds]"
+	changesSyntax = "CHANGES (position | $) [CONSUMER name] [TABLE table] [PARTITION index count] [LIMIT n] [BLOCK milliseconds]"
 	adminSyntax   = "ADMIN operation [json]"
 )
 

@@ -212,6 +212,12 @@ func parseChanges(p *argumentParser) api.ChangesRequest {
 			request.Consumer = string(p.readNonEmpty("consumer"))
 		case p.acceptOption("TABLE"):
 			request.Table = string(p.readNonEmpty("table"))
+		case p.acceptOption("PARTITION"):
+			request.Partition.Index = int(p.readInteger("partition index", 0, api.MaxPartitionCount-1))
+			request.Partition.Count = int(p.readInteger("partition count", 1, api.MaxPartitionCount))
+			if err := request.Partition.Validate(); err != nil {
+				p.fail("CHANGES: %w", err)
+			}
 		case p.acceptOption("BLOCK"):
 			request.Block = readMilliseconds(p, "BLOCK")
 		case !acceptLimit(p, &request.Limit):

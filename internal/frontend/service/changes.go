@@ -17,7 +17,10 @@ import (
 // and none is refused for the unsent replies of the others.
 
 const (
-	pageSlotCount, userPageSlotCount = 8, 2
+	// A page from far behind the end of the log takes its turn among backlogPageSlotCount others.
+	pageSlotCount, backlogPageSlotCount, userPageSlotCount = 8, 4, 2
+	// partitionSaveInterval is how often a blocked partition's cursor is saved.
+	partitionSaveInterval = 5 * time.Second
 	// A slow reader holds its turn for at most deliveryTimeout. That is long enough for the unsent pages of one user
 	// to reach MinOutputAge before they fill the output pool.
 	deliveryTimeout, deliveryPollInterval = 250 * time.Millisecond, time.Millisecond
@@ -29,6 +32,7 @@ func (a Access) ReadChanges(
 ) (page api.ChangesPage, turn *fairshare.Turn, err error) {
 	ctx = context.WithValue(ctx, identityKey{}, a.identity)
 	ctx, turn = fairshare.WithTurn(fairshare.WithOwner(ctx, a.GetOwner()), a.service.pageQueue)
+	turn.BacklogQueue = a.service.backlogPageQueue
 	page, err = a.readPage(ctx, request)
 	if err != nil {
 		turn.Release()
@@ -40,7 +44,7 @@ func (a Access) ReadChanges(
 func (a Access) FinishTurn(turn *fairshare.Turn, pageBytes int, isSent func() bool) {
 	defer turn.Release()
 	s, start := a.service, time.Now()
-	if turn.IsTaken() && s.pageQueue.HasWaiters(a.identity.Name) {
+	if turn.HasWaiters(a.identity.Name) {
 		time.Sleep(GetSlotTime(pageBytes, userPageSlotCount))
 	}
 	for ; turn.IsTaken() && time.Since(start) < deliveryTimeout; time.Sleep(deliveryPollInterval) {
@@ -84,12 +88,28 @@ func (a Access) readPage(parent context.Context, request api.ChangesRequest) (ap
 			request.Block.Milliseconds(), api.MaxChangesBlock.Milliseconds())
 	}
 	ctx = auth.WithRight(auth.WithAuthor(ctx, a.identity), auth.Read, cmp.Or(request.Table, auth.AllTables))
-	page, err := a.service.backend.ReadChanges(ctx, request)
+	page, err := a.service.readBackendPage(ctx, request)
 	a.service.waitForLoop(ctx)
 	if ctx.Err() != nil {
 		return api.ChangesPage{}, a.reviewFeedDenial(parent, explainCancellation(ctx), request.Table)
 	}
 	return page, err
+}
+
+// readBackendPage divides the BLOCK of a named partition among several requests, each of which saves the cursor. Otherwise
+// an idle partition of a busy table would seem to lag, and the log could be trimmed past its cursor.
+func (s *Service) readBackendPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	deadline := time.Now().Add(request.Block)
+	for request.Consumer != "" && request.Partition.Count > 0 && request.Block > partitionSaveInterval {
+		request.Block = partitionSaveInterval
+		startTime := time.Now()
+		page, err := s.backend.ReadChanges(ctx, request)
+		if err != nil || len(page.Changes) > 0 || time.Since(startTime) < request.Block {
+			return page, err // The backend ends a BLOCK early at a shutdown.
+		}
+		request.After, request.StartsNow, request.Block = page.Next, false, max(time.Until(deadline), 0)
+	}
+	return s.backend.ReadChanges(ctx, request)
 }
 
 // CheckFeedAccess checks that state lets the user follow the table that was called tableName when the request came.

@@ -72,18 +72,18 @@ type Service struct {
 	InputPool fairshare.Pool
 	Output    OutputBudget
 
-	config        Config
-	backend       Backend
-	logger        *slog.Logger
-	authenticator *auth.Authenticator
-	codec         *storedvalue.Codec
-	state         atomic.Pointer[metadata.State]
-	startupWait   atomic.Pointer[startupWait]
-	watchSet      watchSet
-	readRevokers  []ReadRevoker
-	lifetime      *lifetime
-	pageQueue     *fairshare.UserQueue
-	overload      overload.Controller
+	config                      Config
+	backend                     Backend
+	logger                      *slog.Logger
+	authenticator               *auth.Authenticator
+	codec                       *storedvalue.Codec
+	state                       atomic.Pointer[metadata.State]
+	startupWait                 atomic.Pointer[startupWait]
+	watchSet                    watchSet
+	readRevokers                []ReadRevoker
+	lifetime                    *lifetime
+	pageQueue, backlogPageQueue *fairshare.UserQueue
+	overload                    overload.Controller
 
 	failedLoginCount, rejectedConnectionCount atomic.Uint64
 	// refusalCounts is the part of Stats.ErrorCounts that has not reached the loop.
@@ -109,15 +109,16 @@ func New(config Config, backend Backend) *Service {
 		config.PostAndRun = config.Post
 	}
 	s := &Service{
-		InputPool:     fairshare.Pool{Limit: cmp.Or(config.InputBudgetBytes, DefaultInputBudgetBytes), MinAge: minInputAge},
-		config:        config,
-		backend:       backend,
-		logger:        config.Host.Logger(),
-		authenticator: auth.NewAuthenticator(config.RequireAuth),
-		codec:         storedvalue.NewCodec(config.Propose),
-		watchSet:      watchSet{watches: map[*watch]struct{}{}},
-		lifetime:      newLifetime(),
-		pageQueue:     fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
+		InputPool:        fairshare.Pool{Limit: cmp.Or(config.InputBudgetBytes, DefaultInputBudgetBytes), MinAge: minInputAge},
+		config:           config,
+		backend:          backend,
+		logger:           config.Host.Logger(),
+		authenticator:    auth.NewAuthenticator(config.RequireAuth),
+		codec:            storedvalue.NewCodec(config.Propose),
+		watchSet:         watchSet{watches: map[*watch]struct{}{}},
+		lifetime:         newLifetime(),
+		backlogPageQueue: fairshare.NewUserQueue(backlogPageSlotCount, userPageSlotCount),
+		pageQueue:        fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
 	}
 	s.Output.initialize(cmp.Or(config.OutputBudgetBytes, DefaultOutputBudgetBytes))
 	s.overload.MaxBytes = config.MaxCallBytes

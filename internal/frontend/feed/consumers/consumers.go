@@ -17,8 +17,11 @@ import (
 const (
 	// MaxCount bounds the consumers of a cluster, and MaxUserCount those of one user.
 	MaxCount, MaxUserCount = 1000, 100
+	// MaxCursorCount and MaxUserCursorCount bound their cursors, of which a consumer has one for each partition.
+	MaxCursorCount, MaxUserCursorCount = 16384, 4096
 
-	formatVersion = 1
+	// A consumer with partitions has partitionedFormatVersion, which needs api.ClusterVersion5.
+	formatVersion, partitionedFormatVersion = 1, 2
 	// creationKey is rewritten by every creation, so that two cannot both take the last free slot. It sorts before
 	// every valid name, and is therefore read before them.
 	creationKey = "$"
@@ -49,6 +52,9 @@ type Consumer struct {
 	User          string `json:"user"`
 	// Table is empty for every table.
 	Table string `json:"table"`
+	// PartitionCount is 0 for a consumer without partitions. PartitionIndex says which one Cursor belongs to.
+	PartitionCount int `json:"partition_count,omitempty"`
+	PartitionIndex int `json:"-"`
 	Cursor
 	rowVersion api.Position
 }
@@ -127,14 +133,28 @@ func (r *Registry) updateConsumer(ctx context.Context, stored, update *Consumer)
 		return api.Position{}, fmt.Errorf("consumer %q follows %s, but the request selects %s",
 			stored.Name, describeTable(stored.Table), describeTable(update.Table))
 	}
+	if stored.PartitionCount != update.PartitionCount {
+		return api.Position{}, fmt.Errorf("consumer %q has %s, but the request has %s; use another name, or drop the consumer",
+			stored.Name, describePartitions(stored.PartitionCount), describePartitions(update.PartitionCount))
+	}
+	if stored.PartitionCount > 0 {
+		return r.updatePartition(ctx, stored, update)
+	}
 	if !stored.Position.Less(update.Position) {
 		return stored.Position, nil
 	}
 	stored.Cursor = update.Cursor
-	if r.cluster.GetState().FindUser(stored.User) == nil {
-		stored.User = update.User
-	}
+	r.adoptConsumer(stored, update.User)
 	return stored.Position, r.commitOperations(ctx, update.User, stored.newPut())
+}
+
+// adoptConsumer makes user the owner of stored if its own does not exist, and reports whether that is a change.
+func (r *Registry) adoptConsumer(stored *Consumer, user string) bool {
+	isAdopted := stored.User != user && r.cluster.GetState().FindUser(stored.User) == nil
+	if isAdopted {
+		stored.User = user
+	}
+	return isAdopted
 }
 
 func describeTable(name string) string {
@@ -145,6 +165,10 @@ func describeTable(name string) string {
 }
 
 func (r *Registry) createConsumer(ctx context.Context, created *Consumer) error {
+	if version := r.cluster.GetState().GetClusterVersion(); created.PartitionCount > 0 && version < api.ClusterVersion5 {
+		return fmt.Errorf("a named consumer with partitions needs cluster version %d, but the cluster has %d: "+
+			"upgrade every node, and run 'quorate upgrade finalize'", api.ClusterVersion5, version)
+	}
 	select {
 	case r.creationSlot <- struct{}{}:
 		defer func() { <-r.creationSlot }()
@@ -173,21 +197,32 @@ func (r *Registry) takeFreeSlot(ctx context.Context, created *Consumer) error {
 		return err
 	}
 	otherCount, userCount := 0, 0
+	cursorCount, userCursorCount := created.getCursorCount(), created.getCursorCount()
 	for i := range all {
 		if all[i].Name == created.Name {
 			continue
 		}
 		otherCount++
+		cursorCount += all[i].getCursorCount()
 		if all[i].User == created.User {
 			userCount++
+			userCursorCount += all[i].getCursorCount()
 		}
 	}
 	if otherCount >= MaxCount || userCount >= MaxUserCount {
 		return fmt.Errorf("cannot create consumer %q: the limit is %d for each user and %d in all; "+
 			"delete unused ones with 'quorate consumer drop'", created.Name, MaxUserCount, MaxCount)
 	}
-	marker := newOperation(api.OpPut, creationKey, creationVersion)
-	return r.commitOperations(ctx, created.User, marker, created.newPut())
+	if cursorCount > MaxCursorCount || userCursorCount > MaxUserCursorCount {
+		return fmt.Errorf("cannot create consumer %q with %s: the limit is %d cursors for each user and %d in all; "+
+			"delete unused ones with 'quorate consumer drop'",
+			created.Name, describePartitions(created.PartitionCount), MaxUserCursorCount, MaxCursorCount)
+	}
+	operations := []api.Operation{newOperation(api.OpPut, creationKey, creationVersion), created.newPut()}
+	if created.PartitionCount > 0 {
+		operations = append(operations, newPartitionPut(created.Name, created.PartitionIndex, created.Cursor, api.Position{}))
+	}
+	return r.commitOperations(ctx, created.User, operations...)
 }
 
 // DropConsumer deletes the consumer called name, on behalf of user.
@@ -206,7 +241,7 @@ func (r *Registry) DropConsumer(ctx context.Context, user, name string) error {
 		if err != nil {
 			return err
 		}
-		return r.commitOperations(changeContext, user, newOperation(api.OpDelete, name, stored.rowVersion))
+		return r.commitOperations(changeContext, user, stored.listDeletions()...)
 	})
 	if err != nil && mayHaveEffect {
 		return api.Errorf(api.CodeUnknown, "consumer %q may have been dropped; the last attempt ended with: %v", name, err)
@@ -214,9 +249,9 @@ func (r *Registry) DropConsumer(ctx context.Context, user, name string) error {
 	return err
 }
 
-// ListConsumers returns the consumers that user may use, in the order of their names.
+// ListConsumers returns the consumers that user may use, in the order of their names and partitions.
 func (r *Registry) ListConsumers(ctx context.Context, user string) ([]Consumer, error) {
-	all, _, err := r.readAll(ctx, user)
+	all, err := r.readCursors(ctx, user)
 	if err != nil {
 		return nil, err
 	}
@@ -232,8 +267,7 @@ func (r *Registry) ListConsumers(ctx context.Context, user string) ([]Consumer, 
 
 // ListAllConsumers returns the consumers of every user.
 func (r *Registry) ListAllConsumers(ctx context.Context) ([]Consumer, error) {
-	all, _, err := r.readAll(ctx, "")
-	return all, err
+	return r.readCursors(ctx, "")
 }
 
 // repeatAttempt runs attempt, which reads and then writes conditionally, until its write has a definite result.

@@ -26,6 +26,9 @@ func newOperation(kind api.OperationKind, key string, rowVersion api.Position) a
 
 func (c *Consumer) newPut() api.Operation {
 	c.FormatVersion = formatVersion
+	if c.PartitionCount > 0 {
+		c.FormatVersion = partitionedFormatVersion
+	}
 	put := newOperation(api.OpPut, c.Name, c.rowVersion)
 	put.Value = metadata.EncodeJSON(c)
 	return put
@@ -36,8 +39,9 @@ func decodeConsumer(name string, value []byte, rowVersion api.Position) (*Consum
 	if err := json.Unmarshal(value, consumer); err != nil {
 		return nil, fmt.Errorf("decode consumer %q: %w", name, err)
 	}
-	if consumer.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("consumer %q has format version %d, expected %d", name, consumer.FormatVersion, formatVersion)
+	if consumer.FormatVersion != formatVersion && consumer.FormatVersion != partitionedFormatVersion {
+		return nil, fmt.Errorf("consumer %q has format version %d, expected %d or %d",
+			name, consumer.FormatVersion, formatVersion, partitionedFormatVersion)
 	}
 	return consumer, nil
 }
@@ -66,37 +70,49 @@ func (r *Registry) findConsumer(ctx context.Context, user, name string) (*Consum
 	if exists, err := r.hasTable(ctx); !exists {
 		return nil, err
 	}
-	response, err := r.cluster.Execute(ctx, &api.Request{
-		Kind: api.KindGet, User: user, Table: tableName, Key: []byte(name),
-	})
+	response, err := r.readRow(ctx, user, name)
 	if err != nil || !response.Found {
 		return nil, err
 	}
 	return decodeConsumer(name, response.Value, response.Version)
 }
 
+func (r *Registry) readRow(ctx context.Context, user, key string) (api.Response, error) {
+	return r.cluster.Execute(ctx, &api.Request{Kind: api.KindGet, User: user, Table: tableName, Key: []byte(key)})
+}
+
+// scanRows visits the rows from start to before end. An empty end is no limit.
+func (r *Registry) scanRows(ctx context.Context, user, start, end string, visit func(*api.Row) error) error {
+	for key, hasMore := []byte(start), true; hasMore; hasMore = len(key) > 0 {
+		response, err := r.cluster.Execute(ctx, &api.Request{
+			Kind: api.KindRange, User: user, Table: tableName, Key: key, End: []byte(end), Limit: MaxCount + 1,
+		})
+		for i := 0; err == nil && i < len(response.Rows); i++ {
+			err = visit(&response.Rows[i])
+		}
+		if err != nil {
+			return err
+		}
+		key = response.Next
+	}
+	return nil
+}
+
 // readAll returns every consumer, and a version of creationKey that precedes the creation of any that it has missed.
 func (r *Registry) readAll(ctx context.Context, user string) (all []Consumer, creationVersion api.Position, err error) {
-	hasMore, err := r.hasTable(ctx)
-	for start := []byte(nil); hasMore; {
-		request := api.Request{Kind: api.KindRange, User: user, Table: tableName, Key: start, Limit: MaxCount + 1}
-		response, err := r.cluster.Execute(ctx, &request)
-		if err != nil {
-			return nil, creationVersion, err
+	if exists, err := r.hasTable(ctx); !exists {
+		return nil, creationVersion, err
+	}
+	err = r.scanRows(ctx, user, "", partitionKeyPrefix, func(row *api.Row) error {
+		if string(row.Key) == creationKey {
+			creationVersion = row.Version
+			return nil
 		}
-		for _, row := range response.Rows {
-			if string(row.Key) == creationKey {
-				creationVersion = row.Version
-				continue
-			}
-			consumer, err := decodeConsumer(string(row.Key), row.Value, row.Version)
-			if err != nil {
-				return nil, creationVersion, err
-			}
+		consumer, err := decodeConsumer(string(row.Key), row.Value, row.Version)
+		if err == nil {
 			all = append(all, *consumer)
 		}
-		start = response.Next
-		hasMore = len(response.Next) > 0
-	}
+		return err
+	})
 	return all, creationVersion, err
 }

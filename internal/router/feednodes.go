@@ -1,0 +1,82 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// The feed's commands are spread over the active node and the standbys that are as healthy and as near, whether they vote
+// or not. Each router has its own random standbys, so together they use every replica. One table and partition stays with
+// one node, which has therefore applied its consumers' cursors.
+//
+// The selector leaves a slow active node by a race of probes. A standby that has commands is probed as often, and a late
+// probe sends them to the active node.
+
+// standbyProbeTimeout is how long a standby's probe may take before it loses the feed's commands.
+const standbyProbeTimeout = 250 * time.Millisecond
+
+// publishFeedStandbys follows each change of the selector's nodes.
+func (s *selector) publishFeedStandbys() {
+	standbys := slices.DeleteFunc(slices.Clone(s.standbys), func(n *nodeConnection) bool {
+		return s.active == nil || s.getRank(n) != rankHealthy || n.getRoundTrip() == 0 ||
+			compareDistances(n.getRoundTrip(), s.active.getRoundTrip()) > 0
+	})
+	s.feedStandbys.Store(&standbys)
+}
+
+// chooseFeedStandby returns the standby for request, or nil for the active node. It uses rendezvous hashing, so a change of
+// the nodes moves few consumers.
+func (p *pool) chooseFeedStandby(request *api.ChangesRequest) (chosen *activeNodeContext) {
+	seed := xxh3.HashStringSeed(request.Table, uint64(request.Partition.Index))
+	bestScore := xxh3.HashStringSeed(getNodeName(p.getActiveNode()), seed)
+	for _, n := range *p.feedStandbys.Load() {
+		score, period := xxh3.HashStringSeed(getNodeName(n), seed), n.responsivePeriod.Load()
+		if score > bestScore && period != nil && period.ctx.Err() == nil {
+			chosen, bestScore = period, score
+		}
+	}
+	return chosen
+}
+
+// isInUse reports whether the pool sends new commands to address.
+func (p *pool) isInUse(address string) bool {
+	hasAddress := func(n *nodeConnection) bool { return n != nil && n.address == address }
+	return hasAddress(p.getActiveNode()) || slices.ContainsFunc(*p.feedStandbys.Load(), hasAddress)
+}
+
+func (n *nodeConnection) hasFeedCommands() bool {
+	return n.exchangeCount.Load() > 0 && n.responsivePeriod.Load() != nil
+}
+
+// recordStandbyProbe starts or ends n's responsivePeriod.
+func (n *nodeConnection) recordStandbyProbe(isTimely bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	switch period := n.responsivePeriod.Load(); {
+	case isTimely && period == nil:
+		n.responsivePeriod.Store(newActiveNodeContext(n.ctx, n))
+	case !isTimely && period != nil:
+		n.responsivePeriod.Store(nil)
+		period.cancel()
+	}
+}
+
+// relayToStandby makes one attempt, which ends with period.
+func (l *login) relayToStandby(ctx context.Context, period *activeNodeContext, request api.ChangesRequest) (api.ChangesPage, error) {
+	node := period.node
+	node.pool.recordUse()
+	node.exchangeCount.Add(1)
+	defer node.exchangeCount.Add(-1)
+	ctx, stop := joinContexts(ctx, period.ctx)
+	defer stop()
+	reply, _, err := l.relayOnce(ctx, node.address, newChangesCommand(&request))
+	if err != nil {
+		return api.ChangesPage{}, err
+	}
+	return decodeChanges(reply)
+}
