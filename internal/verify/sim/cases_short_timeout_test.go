@@ -35,3 +35,26 @@ func TestStatusListsTheTimeoutsBelowTheirRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderReportsALeaseBelowTheRoundTripToAMajority(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip, lease time.Duration
+		isTooShort       bool
+	}{
+		{220 * time.Millisecond, 0, false},
+		{250 * time.Millisecond, 0, true},
+		{300 * time.Millisecond, 0, true},
+		{300 * time.Millisecond, 565 * time.Millisecond, false}, // The message names this lease.
+	} {
+		config := newScenarioConfig(threeByThree)
+		config.groupDelay = test.roundTrip / 2
+		config.control.Lease = test.lease
+		s := newSimulation(config, newRandomSource(1), nil)
+		s.runFor(20 * time.Second)
+		require.Equal(t, test.isTooShort, s.eventCounts["lease_below_round_trip"] > 0, "%+v", test)
+		if !test.isTooShort {
+			require.Equal(t, 1, s.eventCounts["leader_elected"], "%+v", test)
+			require.True(t, s.findLeader().process.holdsLease(), "%+v", test)
+		}
+	}
+}
