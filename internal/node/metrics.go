@@ -261,6 +261,8 @@ func (w sampleWriter) writeLeaderStatus(status *api.LeaderStatus) {
 			scope.Name)
 		w.writeFlag("quorate_scope_unreachable", "1 while the scope's writes are refused.", scope.Unreachable, "scope",
 			scope.Name)
+		w.writeFlag("quorate_scope_timeout_below_round_trip", "1 if a step expires before the network can meet its rule.",
+			len(scope.ShortTimeouts) > 0, "scope", scope.Name)
 		w.writeCounter("quorate_scope_transitions_total", "Degrades and restores in this epoch.",
 			float64(scope.TransitionCount), "scope", scope.Name)
 		for _, commits := range scope.Commits {
