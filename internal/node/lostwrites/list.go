@@ -110,7 +110,7 @@ func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
 		if gateway.Router != 0 {
 			subject = "a router"
 		}
-		if gateway.Router != 0 && isVisible(gateway.User) {
+		if gateway.IsSingleUser() {
 			subject += fmt.Sprintf(" of user %q", gateway.User)
 		}
 		switch {
