@@ -56,6 +56,8 @@ type progress struct {
 	number uint64
 	// workWeight is the leader's CPU time for the call, as the size of a value that costs as much.
 	workWeight int
+	// isExpanding says that workWeight includes the decoding of values. The call is then large at any weight.
+	isExpanding bool
 	// isChargedAsLarge says that the call is in Gateway.largeMemory.
 	isChargedAsLarge bool
 	// isPipelined says that the call is subject to the pipeline window.
@@ -139,7 +141,7 @@ func (c *Call) getWeight() int { return c.size + c.workWeight + c.Request.ReplyB
 // getMemoryBytes returns the call's share of Options.MaxBytes.
 func (c *Call) getMemoryBytes() int { return max(c.size, c.BufferBytes) + callOverheadBytes }
 
-func (c *Call) isLarge() bool { return c.getWeight() > largeRequestBytes }
+func (c *Call) isLarge() bool { return c.isExpanding || c.getWeight() > largeRequestBytes }
 
 func (c *Call) isWrite() bool { return c.Request.Kind == api.KindWrite }
 

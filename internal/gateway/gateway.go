@@ -268,6 +268,7 @@ func (g *Gateway) Submit(call *Call) {
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
 		minByteLimit: g.getFirstByteLimit(&call.Request), queuedAt: g.host.Now(),
 	}
+	g.weighExpansion(call)
 	g.stampContact(call)
 	g.hasPacedCall = g.hasPacedCall || call.IsPaced
 	isPipelined := g.detectPipeline(call)

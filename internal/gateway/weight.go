@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	// They may run workBurst ahead of it, because a call that is held back waits for the next tick.
 	workWeightPerSecond = 128 << 20
 	workBurst           = tickInterval
+	// excessByteWeight keeps a user at half of the pace that a node allows for each core. Writes with less than
+	// minExcessBytes saturate that core before they reach its pace.
+	excessByteWeight, minExcessBytes = 2, 4 << 10
 )
 
 // scopeTexts holds the inline scopes that the leader has probably compiled. Those that were used again have their own
@@ -47,4 +52,16 @@ func (g *Gateway) estimateWorkWeight(request *api.Request) int {
 		return weight
 	}
 	return weight + largeRequestBytes + len(request.Scope)*scopeByteWeight
+}
+
+// weighExpansion applies in a router. The node that decodes a user's values paces that user by pausing the link, which all
+// users share. So such writes wait here instead, where others can pass them.
+func (g *Gateway) weighExpansion(call *Call) {
+	if g.view.Run != metadata.SharedRouterRun || call.Request.User == "" {
+		return
+	}
+	if byteCount := storedvalue.CountExcessBytes(call.Request.Operations); byteCount >= minExcessBytes {
+		call.workWeight += excessByteWeight * byteCount
+		call.isExpanding = true
+	}
 }

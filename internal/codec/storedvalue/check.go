@@ -44,6 +44,19 @@ func CheckSizes(operations []api.Operation) error {
 	return nil
 }
 
+// maxExpansionFactor exceeds the compression ratio of ordinary rows.
+const maxExpansionFactor = 16
+
+// CountExcessBytes returns the bytes that the stored forms of operations expand to beyond maxExpansionFactor. The time for
+// reading them does not bound that for decoding those, because a frame of 100 bytes can state 1 MiB.
+func CountExcessBytes(operations []api.Operation) (byteCount int) {
+	for i := range operations {
+		stored := operations[i].Value
+		byteCount += max(GetSize(stored)-maxExpansionFactor*len(stored), 0)
+	}
+	return byteCount
+}
+
 // ReplaceUndecodable replaces each stored form that fails to decode with one that a leader of any release refuses. The
 // leader first checks the user's rights and answers a resend, so the reply reveals nothing about the dictionary of
 // another table, and a write whose dictionary was dropped after its commit keeps its receipt.

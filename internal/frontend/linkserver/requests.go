@@ -25,9 +25,8 @@ import (
 // decodedRequestBytes and decodedOperationBytes approximate the leader's memory beyond the encoded batch.
 const decodedRequestBytes, decodedOperationBytes = 512, 128
 
-// Values that expand by at most the factor maxUnpacedExpansion are decoded without a pause. Decoding a byte of the
-// others costs less than 1/decodeSpeedFactor of reading one.
-const maxUnpacedExpansion, decodeSpeedFactor = 16, 4
+// Decoding a byte of storedvalue.CountExcessBytes costs less than 1/decodeSpeedFactor of reading one.
+const decodeSpeedFactor = 4
 
 // decodeBatch returns a checked batch, for which it has reserved weight bytes of the budget. That excludes
 // byte limit, the size of the replies.
@@ -97,7 +96,8 @@ func (l *link) checkRequest(request *api.Request) error {
 		return err
 	}
 	if l.mustDecode(request) {
-		if err := l.paceDecoding(request.User, request.Operations); err != nil {
+		byteCount := storedvalue.CountExcessBytes(request.Operations) / decodeSpeedFactor
+		if err := l.connection.PaceInput(request.User, byteCount); err != nil {
 			return err
 		}
 		l.server.service.GetCodec().ReplaceUndecodable(request.Operations)
@@ -106,17 +106,6 @@ func (l *link) checkRequest(request *api.Request) error {
 		l.server.service.GetCodec().SampleStored(request.Operations)
 	}
 	return nil
-}
-
-// paceDecoding charges the user's input pace for the bytes that values expand to beyond maxUnpacedExpansion, because a
-// frame of 100 bytes can state 1 MiB.
-func (l *link) paceDecoding(user string, operations []api.Operation) error {
-	byteCount := 0
-	for i := range operations {
-		stored := operations[i].Value
-		byteCount += max(storedvalue.GetSize(stored)-maxUnpacedExpansion*len(stored), 0)
-	}
-	return l.connection.PaceInput(user, byteCount/decodeSpeedFactor)
 }
 
 // usesInternalTable matters in a cluster without users, whose leader checks no right.
