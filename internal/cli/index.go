@@ -3,7 +3,10 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/codec/document"
@@ -56,8 +59,13 @@ func (c *indexListCommand) Run(ctx context.Context, s *session) error {
 // jsonArgument is the text of one JSON value.
 type jsonArgument string
 
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (a *jsonArgument) UnmarshalText(text []byte) error {
+// Decode implements kong.MapperValue. The default would take a negative number for a flag.
+func (a *jsonArgument) Decode(ctx *kong.DecodeContext) error {
+	token := ctx.Scan.Pop()
+	if token.IsEOL() {
+		return errors.New("expected a JSON value")
+	}
+	text := []byte(token.String())
 	*a = jsonArgument(text)
 	if _, err := document.Parse(text); err != nil {
 		return fmt.Errorf(`%.64q is not JSON, in which a string needs double quotes, as in '"CONFIRMED"': %w`, text, err)

@@ -110,6 +110,8 @@ func TestQueryThroughHTTPAndTheCommandLine(t *testing.T) {
 	c.requireOutput(`VALUE\nb2 \S* +[\d:]+ +\{"/price":"unknown"\}\n$`, "query", table, "by_status", "--eq", "null", "--field", "/price")
 	c.requireOutput(`^count +3\nsum +0.30\n$`, "query", table, "by_status", "--sum", "/price")
 	c.requireOutput(`^\{"count":0,"sum":null,"next":null,"in_doubt":false\}`, "query", table, "by_status", "--lt=-5", "--count", "--json")
+	c.requireOutput(`^count +0\n$`, "query", table, "by_status", "--gt", "-5", "--count")
+	c.requireOutput(`^count +0\n$`, "query", table, "by_status", "--eq", "-5", "--count")
 	note := c.requireOutput(`b1 (?s:.*)add --cursor`, "query", table, "by_status", "--ge", `""`, "--limit", "1", "--reverse")
 	cursor := strings.TrimSuffix(note[strings.LastIndex(note, " ")+1:], ".\n")
 	c.requireOutput(`VALUE\nb0 .*\n$`, "query", table, "by_status", "--ge", `""`, "--reverse", "--cursor", cursor)

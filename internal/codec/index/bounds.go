@@ -20,10 +20,15 @@ type Bounds struct {
 	Cursor []byte
 }
 
+// HasRange reports whether b bounds the field after those of Equal.
+func (b *Bounds) HasRange() bool {
+	return b.GreaterOrEqual != nil || b.Greater != nil || b.LessOrEqual != nil || b.Less != nil
+}
+
 // ApplyTo sets the Key, End and Query.FieldCount of request, which has its Query and Reverse.
 func (b *Bounds) ApplyTo(request *api.Request) (err error) {
 	fieldCount := len(b.Equal)
-	if b.GreaterOrEqual != nil || b.Greater != nil || b.LessOrEqual != nil || b.Less != nil {
+	if b.HasRange() {
 		fieldCount++
 	}
 	switch {

@@ -117,6 +117,7 @@ func TestInvalidCommandsNameTheCauseAndKeepTheConnection(t *testing.T) {
 		"RANGE t a z LIMIT 0":               "invalid LIMIT",
 		`CANCEL ""`:                         "request ID is empty",
 		"POSITION 1:1":                      "unexpected argument",
+		"QUERY t i GE 1 EQ 2":               "EQ follows GE",
 		"PUT t k v IFVERSION 7":             "expected epoch:index",
 		"PUT t k v TTL 0":                   "invalid TTL",
 		"PUT t k v SCOPE":                   "missing argument: scope",

@@ -38,6 +38,9 @@ func acceptEqual(p *argumentParser, bounds *index.Bounds) bool {
 		return false
 	}
 	p.remaining = p.remaining[1:]
+	if bounds.HasRange() { // The client probably expects the bound to apply to the earlier field.
+		p.fail("EQ follows GE, GT, LE or LT, which apply to the field after all those of EQ")
+	}
 	bounds.Equal = append(bounds.Equal, p.readBytes("the value of EQ"))
 	return true
 }
