@@ -18,6 +18,8 @@ type Index struct {
 	// Fields holds JSON Pointers, which the proposer has validated.
 	Fields   []string
 	IsUnique bool `json:",omitempty"`
+	// IsRebuilt marks a replacement by rebuildIndexes. Clients rely on its uniqueness, even before it is ready.
+	IsRebuilt bool `json:",omitempty"`
 }
 
 // FailedIndex is an index whose build has failed. It has no table, and constrains no write.
@@ -142,8 +144,10 @@ func (s *State) rebuildIndexes() {
 	previousID := s.NextTable
 	for _, table := range slices.Clone(s.Tables) {
 		if table.Index != nil && slices.Contains(tables, table.Index.Parent) {
+			replacement := *table.Index
+			replacement.IsRebuilt = true
 			s.RemoveTable(table.ID)
-			s.addIndexTable(table.Index)
+			s.addIndexTable(&replacement)
 		}
 	}
 	if s.NextTable != previousID {

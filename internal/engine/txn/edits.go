@@ -3,8 +3,6 @@ package txn
 import (
 	"cmp"
 
-	"github.com/gammazero/deque"
-
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
@@ -27,8 +25,6 @@ import (
 // the rows at its position in the log, as always. See journal/documents.md.
 
 const (
-	// maxEditJobs bounds the workers of stage 3, and the memory of their results, which is evaluate.MaxWork for each.
-	maxEditJobs = 8
 	// The edits of one row run in series, at about 80 MiB/s. So maxReservedBytes of rows end well within
 	// forward.HoldTimeout. In a longer queue, each write would reach its job just before it timed out.
 	maxReservedBytes = 96 << 20
@@ -45,9 +41,7 @@ type reservations struct {
 	// last maps the hash of a key to its latest reservation.
 	last     map[uint64]*reservation
 	rowBytes fairshare.Accounts
-	// jobCount reservations have hasJob, and awaitingJob lists those that will.
-	jobCount    int
-	awaitingJob deque.Deque[*reservation]
+	jobs     editJobs
 	// hasWoken says that a request has become ready, perhaps in a stream that this pass has already visited.
 	hasWoken bool
 }
@@ -55,6 +49,7 @@ type reservations struct {
 func newReservations() reservations {
 	return reservations{
 		last: map[uint64]*reservation{}, rowBytes: fairshare.Accounts{Limit: maxReservedBytes, HeadroomDivisor: overlayHeadroomDivisor},
+		jobs: editJobs{byUser: map[string]*userEditJobs{}},
 	}
 }
 
@@ -71,7 +66,9 @@ type reservation struct {
 	blockerCount int
 	waiters      []*reservation
 	// isRunning says that a worker computes the edits. It keeps its job, even if the request is abandoned.
-	hasJob, isRunning bool
+	isRunning bool
+	// jobUser is nil unless the reservation has a job.
+	jobUser *userEditJobs
 }
 
 // speculator runs stage 1. It is safe for concurrent use.
@@ -169,12 +166,13 @@ func (s *Sequencer) completeEdits(r *prefetchedRequest) (isComplete bool, refusa
 		if spentWork > 0 {
 			s.host.CountEvent("edit_repeated")
 		}
-		return true, nil
+		refusal = r.transaction.FindUncheckedUniqueValue()
+		return refusal == nil, refusal
 	case !r.reservation.isReserving() && !s.chargeReservation(r):
 		return false, errReservationsFull
 	}
 	r.startWait()
-	if set.reserveDocuments(r) && set.takeJob(r.reservation) {
+	if set.reserveDocuments(r) && set.jobs.takeJob(r.reservation) {
 		s.startEditJob(r)
 	}
 	return false, nil
@@ -226,7 +224,7 @@ func (s *Sequencer) startEditJob(r *prefetchedRequest) {
 	}, func() {
 		own.isRunning = false
 		if own.request == nil {
-			own.releaseJob()
+			own.set.jobs.releaseJob(own)
 		}
 		r.leaveJob()
 	})
@@ -276,18 +274,6 @@ func (r *reservation) waitFor(blocker *reservation) {
 	r.blockerCount++
 }
 
-// takeJob reports whether own may start a job. Otherwise it is woken once it may.
-func (set *reservations) takeJob(own *reservation) bool {
-	if !own.hasJob && set.jobCount < maxEditJobs {
-		own.hasJob = true
-		set.jobCount++
-	}
-	if !own.hasJob {
-		set.awaitingJob.PushBack(own)
-	}
-	return own.hasJob
-}
-
 // releaseReservation follows the sequencing or the discarding of r.
 func (r *prefetchedRequest) releaseReservation() {
 	own := r.reservation
@@ -305,21 +291,7 @@ func (r *prefetchedRequest) releaseReservation() {
 			waiter.wake()
 		}
 	}
-	own.releaseJob()
-}
-
-func (r *reservation) releaseJob() {
-	if !r.hasJob || r.isRunning {
-		return
-	}
-	set := r.set
-	r.hasJob = false
-	set.jobCount--
-	for set.jobCount < maxEditJobs && set.awaitingJob.Len() > 0 {
-		if next := set.awaitingJob.PopFront(); next.request != nil && set.takeJob(next) {
-			next.wake()
-		}
-	}
+	set.jobs.releaseJob(own)
 }
 
 func (r *reservation) wake() {

@@ -36,10 +36,18 @@ func newPatch(key, patch string) api.Operation {
 }
 
 // admitWrites opens and admits one batch for each transaction, after all of them have been read.
-func (f *fixture) admitWrites(transactions ...[]api.Operation) (batches []*Batch) {
+func (f *fixture) admitWrites(transactions ...[]api.Operation) []*Batch {
+	requests := make([]api.Request, len(transactions))
+	for i := range requests {
+		requests[i].Operations = transactions[i]
+	}
+	return f.admitRequests(requests)
+}
+
+func (f *fixture) admitRequests(requests []api.Request) (batches []*Batch) {
 	f.responses = nil
-	for i, operations := range transactions {
-		request := api.Request{Tag: uint64(i + 1), Session: uint64(i + 1), Operations: operations}
+	for i, request := range requests {
+		request.Tag, request.Session = uint64(i+1), uint64(i+1)
 		batches = append(batches, f.open(request, f.prepare(request)))
 	}
 	for _, batch := range batches {
@@ -60,7 +68,7 @@ func (f *fixture) finishWrites() (roundCount int) {
 	f.durable[0], f.grants.SafeIndex = f.GetLastIndex(), f.GetLastIndex()
 	f.tracker.Advance(f.host.Time)
 	set := &f.sequencer.reservations
-	require.Zero(f.t, len(set.last)+set.jobCount+set.awaitingJob.Len()+set.rowBytes.GetTotal())
+	require.Zero(f.t, len(set.last)+set.jobs.count+len(set.jobs.waitingUsers)+set.rowBytes.GetTotal())
 	return roundCount
 }
 
@@ -120,7 +128,7 @@ func TestAbandonedPatchReleasesItsReservation(t *testing.T) {
 	batches := f.admitWrites(patch, patch, patch)
 	batches[0].Abandon()
 	batches[1].Abandon()
-	assert.Equal(t, 1, f.sequencer.reservations.jobCount, "the worker is still running")
+	assert.Equal(t, 1, f.sequencer.reservations.jobs.count, "the worker is still running")
 	f.finishWrites()
 	f.requireSuccesses(1)
 	assert.Equal(t, `{"n":1`, f.readPrefix("k"))
@@ -140,7 +148,7 @@ func TestLargePatchesShareTheJobsAndDoNotDeadlock(t *testing.T) {
 	}
 	f.applyAll()
 	f.admitWrites(transactions...)
-	assert.Equal(t, maxEditJobs, f.sequencer.reservations.jobCount)
+	assert.Equal(t, maxEditJobs, f.sequencer.reservations.jobs.count)
 	f.finishWrites()
 	f.requireSuccesses(2 * keyCount)
 	for i := range keyCount {
@@ -261,4 +269,29 @@ func (f *fixture) timeBatch(requests []api.Request, preparation, sequencing *tim
 	*preparation, *sequencing = *preparation+preparedAt.Sub(start), *sequencing+time.Since(preparedAt)
 	f.finishWrites()
 	f.requireSuccesses(len(requests))
+}
+
+func TestQueuedLargePatchesOfOtherUsersDelayAPatchByAtMostOneJob(t *testing.T) {
+	const patchCount = 10 * maxEditJobs
+	// The second user finds the spare job. A later one waits for the end of a job.
+	for busyUserCount, expectedRoundCount := range map[int]int{1: 1, 3: 2} {
+		f := newDocumentFixture(t)
+		var requests []api.Request
+		for i := range patchCount + 1 {
+			key := fmt.Sprint(i)
+			f.write(newDocumentPut(key, 0, 40<<10))
+			requests = append(requests, api.Request{
+				User: fmt.Sprint("user-", i*busyUserCount/patchCount), Operations: []api.Operation{newPatch(key, incrementPatch)},
+			})
+		}
+		f.applyAll()
+		batches, roundCount := f.admitRequests(requests), 0
+		for ; !batches[patchCount].IsReleased() && roundCount < patchCount; roundCount++ {
+			f.host.RunPending()
+			f.sequencer.SequenceReady(f.host.Time, f.queue, new(1<<30))
+		}
+		assert.Equal(t, expectedRoundCount, roundCount)
+		f.finishWrites()
+		f.requireSuccesses(len(requests))
+	}
 }

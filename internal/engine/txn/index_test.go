@@ -60,6 +60,42 @@ func TestUniqueValueFollowsTheWritesAfterItsPrefetch(t *testing.T) {
 	require.Equal(t, api.ConflictDuplicate, responses[2].Error.Conflict.Reason)
 }
 
+func TestRebuiltUniqueIndexRefusesNewValuesUntilItIsReady(t *testing.T) {
+	f := newDocumentFixture(t)
+	f.write(newDocumentPut("owner", 1, 0), newDocumentPut("deleted", 2, 0))
+	f.applyAll()
+	f.addIndexes(metadata.Index{Fields: []string{"/n"}, IsUnique: true, IsRebuilt: true})
+	finishAndApply := func() {
+		if f.finishWrites(); f.sequencer.appliedIndex < f.GetLastIndex() {
+			f.applyAll()
+		}
+	}
+	commit := func(operation api.Operation) *api.Error {
+		f.admitWrites([]api.Operation{operation})
+		finishAndApply()
+		return f.responses[0].Error
+	}
+	for _, paddingBytes := range []int{0, 100 << 10} {
+		refusal := commit(newDocumentPut("duplicate", 1, paddingBytes))
+		require.NotNil(t, refusal, "the index lacks the entry of the owner")
+		require.Equal(t, []any{api.CodeRefused, api.ErrorIndexNotReady}, []any{refusal.Code, refusal.Reason})
+	}
+	require.Nil(t, commit(newPatch("owner", `{"padding":null}`)))
+	require.Nil(t, commit(newPatch("deleted", `{"n":null}`)))
+
+	builder := NewIndexBuilder(f.sequencer, 100)
+	builder.IsBusy = func() bool { return false }
+	for roundCount := 0; len(builder.isReady) == 0; roundCount++ {
+		require.Less(t, roundCount, 100, "the build does not end")
+		f.host.Time += buildPollInterval
+		builder.Advance(f.host.Time)
+		finishAndApply()
+	}
+	require.Equal(t, api.ConflictDuplicate, commit(newDocumentPut("duplicate", 1, 0)).Conflict.Reason)
+	require.Nil(t, commit(newDocumentPut("successor", 2, 0)))
+	require.Len(t, f.entries[len(f.entries)-1].Writes, 2, "expected the row and its entry")
+}
+
 // BenchmarkIndexedWrites changes bookings of 1 KiB in a table with three indexes, and in one with none.
 func BenchmarkIndexedWrites(b *testing.B) {
 	const batchLength = 64

@@ -432,6 +432,7 @@ var mutations = []mutation{
 	disableCondition("local_query_reads_one_state", "engine/storeread/query.go", "applied.Less(row.Version)"),
 	forceCondition("fenced_query_rereads_index", "engine/storeread/query.go", "!isFenced"),
 	{"pending_loss_rebuilds_indexes", "metadata/epoch.go", "s.rebuildIndexes()", ""},
+	disableCondition("rebuilt_index_stays_unique", "engine/txn/evaluate/indexes.go", "definition.IsRebuilt"),
 
 	// Documents.
 	forceCondition("edit_follows_its_row", "engine/txn/evaluate/documents.go", "bytes.Equal(e.input, row.Data)"),

@@ -175,6 +175,7 @@ func TestIndexBehindAFenceWithAPendingLossIsBuiltAgain(t *testing.T) {
 	s.waitForLeader(2)
 	require.True(t, s.state.Fences[0].HasPendingLoss)
 	require.NotEqual(t, earlier, s.state.FindIndex(parent, "reference").ID)
+	require.True(t, s.state.FindIndex(parent, "reference").Index.IsRebuilt)
 	s.findNode("a1").mountDisk()
 	s.restartUntilLifted("a1")
 	require.Equal(t, []string{"k"}, s.queryKeys("events", "reference"))

@@ -38,7 +38,12 @@ type indexChange struct {
 	index.Entry
 	definition *index.Definition
 	isRemoval  bool
+	// readsProgress marks progressRead, which changes nothing.
+	readsProgress bool
 }
+
+// progressRead has the form of a unique entry, so that the progress of an index's build is read as its owner.
+var progressRead = index.Entry{Key: index.ProgressKey, Value: index.ProgressKey}
 
 // SetIndexes makes the transaction maintain the indexes that getIndexes returns for each table, which may be nil. Call it
 // after Plan, and again whenever they may have changed. mayHaveRead says that the caller has begun to read the keys.
@@ -104,6 +109,7 @@ func (e *edit) computeChanges(operation *api.Operation, oldDocument, newDocument
 
 // appendDifference takes two sorted lists, and returns their size.
 func (e *edit) appendDifference(definition *index.Definition, removed, added []index.Entry) (byteCount int) {
+	addsUniqueEntry := false
 	for len(removed)+len(added) > 0 {
 		order := len(added) - len(removed)
 		if len(removed) > 0 && len(added) > 0 {
@@ -119,7 +125,11 @@ func (e *edit) appendDifference(definition *index.Definition, removed, added []i
 		if byteCount += change.GetSize(); order != 0 {
 			e.changes = append(e.changes, change)
 			e.needsOwners = e.needsOwners || change.IsUnique()
+			addsUniqueEntry = addsUniqueEntry || (change.IsUnique() && !change.isRemoval)
 		}
+	}
+	if addsUniqueEntry && definition.IsRebuilt {
+		e.changes = append(e.changes, indexChange{Entry: progressRead, definition: definition, readsProgress: true})
 	}
 	return byteCount
 }
@@ -152,6 +162,24 @@ func (t *Transaction) FindRejectedPut() *api.Error {
 		if operation.Kind == api.OpPut && result != nil && result.rejection != nil && result.indexes == t.getFirstKey(i).indexes {
 			return api.Errorf(api.CodeErr, "cannot put key %.128q in table %q: %v", operation.Key, operation.Table, result.rejection).
 				WithReason(api.ErrorUnindexable)
+		}
+	}
+	return nil
+}
+
+// FindUncheckedUniqueValue follows SetOwners. It refuses a new value in a unique index that is being built again, because
+// the index may still lack the entry of a row that has this value.
+func (t *Transaction) FindUncheckedUniqueValue() *api.Error {
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		result := t.keys[i].edit
+		if result == nil || result.indexes != t.getFirstKey(i).indexes {
+			continue
+		}
+		for _, owner := range result.owners {
+			if bytes.Equal(owner.Key, index.ProgressKey) && !index.DecodeProgress(owner.Value.Data).IsReady {
+				return api.Errorf(api.CodeRefused, "a unique index of table %q is being built again after a failover, and accepts no new "+
+					"value until then; 'quorate index list' shows its build", t.operations[i].Table).WithReason(api.ErrorIndexNotReady)
+			}
 		}
 	}
 	return nil
@@ -212,6 +240,10 @@ func (w *indexWrites) addEdit(environment *Environment, result *edit) *logentry.
 	}
 	owners := result.owners
 	for _, change := range result.changes {
+		if change.readsProgress {
+			owners = owners[1:]
+			continue
+		}
 		write := logentry.Write{Table: change.definition.Table, IsIndexEntry: true, Key: change.Key, Delete: change.isRemoval}
 		if !change.isRemoval {
 			write.Value = change.Value
