@@ -16,10 +16,13 @@ import (
 
 // ImportCommand is `quorate import`.
 type ImportCommand struct {
-	File      *os.File        `arg:"" help:"JSON Lines file with the fields table, key, value and optionally ttl_seconds or expires_at; - is standard input."`
+	File      *os.File        `arg:"" help:"JSON Lines file with the fields table, key, value and optionally ttl_seconds or expires_at, or with table, key and delete; - is standard input."`
 	Table     string          `placeholder:"TABLE" help:"Write every row to this table, whatever its line names."`
 	Scope     string          `placeholder:"SCOPE" help:"Scope name or text (default: each table's default scope)."`
 	StartLine positiveInteger `default:"1" help:"Skip the lines before this one."`
+	IfAbsent  bool            `help:"Omit each row whose key exists, so that no live write is overwritten."`
+	Rate      positiveInteger `placeholder:"ROWS_PER_SECOND" help:"Write at most this many rows a second (default: no limit)."`
+	Parallel  positiveInteger `default:"16" placeholder:"N" help:"Transactions in progress at once. Each key keeps the file's order."`
 	ClientFlags
 }
 
@@ -32,7 +35,8 @@ func (c *ImportCommand) Run(ctx context.Context, s *session) error {
 	bar := s.NewProgressBar("Importing", totalBytes)
 	input := io.TeeReader(console.NewInterruptibleReader(ctx, c.File), bar)
 	result, err := jsonl.Import(ctx, s.Client, input, jsonl.ImportOptions{
-		Table: c.Table, Scope: c.Scope, StartLine: int(c.StartLine),
+		Table: c.Table, Scope: c.Scope, StartLine: int(c.StartLine), IfAbsent: c.IfAbsent,
+		RowsPerSecond: int(c.Rate), Concurrency: int(c.Parallel),
 	})
 	return errors.Join(err, bar.Finish(), s.PrintImport(result))
 }

@@ -21,12 +21,23 @@ func (c *Console) PrintImport(result jsonl.ImportResult) error {
 		if result.ExpiredRowCount > 0 {
 			r.addLine("Rows omitted because they have expired: %d.", result.ExpiredRowCount)
 		}
+		if result.ExistingRowCount > 0 {
+			r.addLine("Rows omitted because their keys exist: %d.", result.ExistingRowCount)
+		}
 		if result.LastUnknownLine != 0 {
 			r.addLine("Lines %d to %d are one transaction whose outcome is unknown.", result.NextLine, result.LastUnknownLine)
 			r.addLine("Before you resume, make it final: quorate cancel %s --since %v", result.UnknownID, result.UnknownSince)
 			r.addLine("If it is committed, resume with --start-line %d instead.", result.LastUnknownLine+1)
 		}
-		if !result.Complete {
+		for _, unknown := range result.LaterUnknown {
+			r.addLine("The outcome of lines %d to %d is unknown. Before you resume, make it final: quorate cancel %s --since %v",
+				unknown.FirstLine, unknown.LastLine, unknown.ID, unknown.Since)
+		}
+		switch {
+		case result.LaterRowCount > 0 || len(result.LaterUnknown) > 0:
+			r.addLine("Rows of later lines that were imported too: %d. Resume with --start-line %d, which repeats them.",
+				result.LaterRowCount, result.NextLine)
+		case !result.Complete:
 			r.addLine("Nothing after that was imported. Resume with --start-line %d.", result.NextLine)
 		}
 	})

@@ -7,111 +7,196 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 )
 
-// cancelTimeout bounds the attempt to make an unknown outcome final, also after an interrupt.
-const cancelTimeout = 10 * time.Second
+const (
+	// cancelTimeout bounds the attempt to make an unknown outcome final, also after an interrupt.
+	cancelTimeout = 10 * time.Second
+	// maxConcurrentReads bounds a batch's reads of its keys.
+	maxConcurrentReads = 128
+)
 
-// batch holds the rows of consecutive lines from ImportResult.NextLine.
+// batch holds the rows of consecutive lines, and commits them in order.
 type batch struct {
 	rows      []row
 	scope     string
 	byteCount int
+	keyHashes []uint64
+
+	destination Destination
+	options     *ImportOptions
+	// The fields below belong to the batch's goroutine until ended is closed. nextLine is the first that it has not imported.
+	ended                             chan struct{}
+	nextLine                          int
+	rowCountByRule                    map[string]int
+	expiredRowCount, existingRowCount int
+	unknown                           *UnknownTransaction
+	err                               error
 }
 
-// commitBatch empties the batch, also if it fails.
-func (i *importer) commitBatch(ctx context.Context) error {
-	rows := i.batch.rows
-	if len(rows) == 0 {
-		return nil
+func (b *batch) getLastLine() int { return b.rows[len(b.rows)-1].lineNumber }
+
+func (b *batch) start(ctx context.Context, destination Destination, options *ImportOptions) {
+	b.destination, b.options, b.ended, b.rowCountByRule = destination, options, make(chan struct{}), map[string]int{}
+	go func() {
+		defer close(b.ended)
+		b.err = b.commitRows(ctx, b.rows)
+	}()
+}
+
+func (b *batch) hasEnded() bool {
+	select {
+	case <-b.ended:
+		return true
+	default:
+		return false
 	}
-	i.batch = batch{}
-	return i.commitRows(ctx, rows)
 }
 
 // commitRows bisects a transaction that an index rejects. The halves may be within api.MaxIndexChangeBytes, which only the
 // leader can evaluate. Otherwise the bisection imports the lines before the rejected one, and names that line.
-func (i *importer) commitRows(ctx context.Context, rows []row) error {
+func (b *batch) commitRows(ctx context.Context, rows []row) error {
 	lastLine := rows[len(rows)-1].lineNumber
-	operations, err := i.listOperations(ctx, rows)
-	if err == nil && len(operations) > 0 {
-		err = i.commitOperations(ctx, lastLine, operations)
+	unexpired, err := b.omitExpiredRows(ctx, rows)
+	writtenCount := 0
+	if err == nil {
+		writtenCount, err = b.writeRows(ctx, unexpired, lastLine)
 	}
 	if half := len(rows) / 2; half > 0 && isIndexRejection(err) {
-		if err := i.commitRows(ctx, rows[:half]); err != nil {
+		if err := b.commitRows(ctx, rows[:half]); err != nil {
 			return err
 		}
-		return i.commitRows(ctx, rows[half:])
+		return b.commitRows(ctx, rows[half:])
 	}
 	if err != nil {
-		return fmt.Errorf("lines %d to %d: %w", i.result.NextLine, lastLine, err)
+		return fmt.Errorf("lines %d to %d: %w", b.nextLine, lastLine, err)
 	}
-	i.result.NextLine = lastLine + 1
-	i.result.ExpiredRowCount += len(rows) - len(operations)
+	b.nextLine = lastLine + 1
+	b.expiredRowCount += len(rows) - len(unexpired)
+	b.existingRowCount += len(unexpired) - writtenCount
 	return nil
 }
 
-// isIndexRejection relies on the puts being unconditional, so that only an index causes a conflict.
+// isIndexRejection relies on writeRows handling the only condition, so that any other conflict is from an index.
 func isIndexRejection(err error) bool {
 	failure, isFailure := errors.AsType[*client.Error](err)
 	return isFailure && (failure.Code == client.ErrConflict ||
 		(failure.Code == client.ErrInvalid && failure.Reason == string(api.ErrorUnindexable)))
 }
 
-// listOperations omits the rows that have expired. It uses the cluster's time, since this machine's may be wrong.
-func (i *importer) listOperations(ctx context.Context, rows []row) (operations []client.Operation, err error) {
+// omitExpiredRows returns a copy, in which ttl replaces expiresAt. It uses the cluster's time, since this machine's may be
+// wrong.
+func (b *batch) omitExpiredRows(ctx context.Context, rows []row) (unexpired []row, err error) {
 	var now time.Time
 	if slices.ContainsFunc(rows, func(r row) bool { return !r.expiresAt.IsZero() }) {
-		now, err = i.destination.GetTime(ctx)
+		now, err = b.destination.GetTime(ctx)
 		if err != nil {
 			return nil, err
 		}
 	}
+	unexpired = make([]row, 0, len(rows))
 	for _, row := range rows {
-		put := client.Put(row.table, string(row.key), row.value)
-		switch {
-		case row.expiresAt.After(now):
-			operations = append(operations, put.WithTTL(row.expiresAt.Sub(now)))
-		case row.ttl != 0:
-			operations = append(operations, put.WithTTL(row.ttl))
-		case row.expiresAt.IsZero():
-			operations = append(operations, put)
+		if row.expiresAt.After(now) {
+			row.ttl = row.expiresAt.Sub(now)
+		} else if !row.expiresAt.IsZero() {
+			continue
 		}
+		unexpired = append(unexpired, row)
 	}
-	return operations, nil
+	return unexpired, nil
 }
 
-func (i *importer) commitOperations(ctx context.Context, lastLine int, operations []client.Operation) error {
-	receipt, err := i.destination.Commit(ctx, client.WriteOptions{Scope: i.options.Scope}, operations...)
+// writeRows commits one transaction, and overwrites rows. With IfAbsent, the leader checks every key that is written. A
+// conflict names only one, so the others that exist are found by reads: a repetition for each would be quadratic.
+func (b *batch) writeRows(ctx context.Context, rows []row, lastLine int) (writtenCount int, err error) {
+	for len(rows) > 0 {
+		operations := make([]client.Operation, len(rows))
+		for j := range rows {
+			operations[j] = rows[j].newOperation(b.options.IfAbsent)
+		}
+		err = b.commitOperations(ctx, lastLine, operations)
+		failure, isFailure := errors.AsType[*client.Error](err)
+		if !isFailure || failure.Code != client.ErrConflict || failure.Reason != api.ConflictExists.String() {
+			return len(rows), err
+		}
+		if rows, err = b.omitExistingRows(ctx, slices.Delete(rows, failure.Operation-1, failure.Operation)); err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil
+}
+
+func (r *row) newOperation(ifAbsent bool) client.Operation {
+	if r.isDelete {
+		return client.Delete(r.table, string(r.key))
+	}
+	put := client.Put(r.table, string(r.key), r.value)
+	if r.ttl != 0 {
+		put = put.WithTTL(r.ttl)
+	}
+	if ifAbsent {
+		put = put.IfAbsent()
+	}
+	return put
+}
+
+// omitExistingRows also omits each row whose key is that of an earlier one.
+func (b *batch) omitExistingRows(ctx context.Context, rows []row) (absent []row, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	isAbsent, isRead := make([]bool, len(rows)), map[[2]string]bool{}
+	for j := range rows {
+		if table, key := rows[j].table, string(rows[j].key); !isRead[[2]string{table, key}] {
+			isRead[[2]string{table, key}] = true
+			group.Go(func() error {
+				item, err := b.destination.Get(ctx, table, key, client.ReadOptions{})
+				isAbsent[j] = !item.Found
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for j := range rows {
+		if isAbsent[j] {
+			absent = append(absent, rows[j])
+		}
+	}
+	return absent, nil
+}
+
+func (b *batch) commitOperations(ctx context.Context, lastLine int, operations []client.Operation) error {
+	receipt, err := b.destination.Commit(ctx, client.WriteOptions{Scope: b.options.Scope}, operations...)
 	failure, isFailure := errors.AsType[*client.Error](err)
 	if isFailure && failure.Code == client.ErrUnknown {
-		receipt.Rule, err = i.resolveOutcome(ctx, failure, lastLine)
+		receipt.Rule, err = b.resolveOutcome(ctx, failure, lastLine)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		b.rowCountByRule[receipt.Rule] += len(operations)
 	}
-	i.result.RowCount += len(operations)
-	i.result.RowCountByRule[receipt.Rule] += len(operations)
-	return nil
+	return err
 }
 
 // resolveOutcome cancels a transaction whose outcome is unknown. Otherwise a delayed attempt could overwrite the
 // rows of a resumed import. It returns the rule that the transaction has met, if it had committed.
-func (i *importer) resolveOutcome(ctx context.Context, unknown *client.Error, lastLine int) (string, error) {
+func (b *batch) resolveOutcome(ctx context.Context, unknown *client.Error, lastLine int) (string, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
 	defer cancel()
-	outcome, _ := i.destination.CancelSince(ctx, unknown.RequestID, unknown.Since) // A failure leaves no state.
+	outcome, _ := b.destination.CancelSince(ctx, unknown.RequestID, unknown.Since) // A failure leaves no state.
 	switch outcome.State {
 	case api.OutcomeCommitted.String():
 		return outcome.Rule, nil
 	case api.OutcomeCancelled.String():
 		return "", fmt.Errorf("the transaction was cancelled and had no effect, after: %s", unknown.Message)
+	case api.OutcomeConflict.String():
+		return "", fmt.Errorf("the transaction had a conflict and no effect, after: %s", unknown.Message)
 	default:
-		i.result.LastUnknownLine = lastLine
-		i.result.UnknownID = unknown.RequestID
-		i.result.UnknownSince = unknown.Since
+		b.unknown = &UnknownTransaction{b.nextLine, lastLine, unknown.RequestID, unknown.Since}
 		return "", unknown
 	}
 }

@@ -23,6 +23,7 @@ const validLine = `{"table": "t", "key": "k", "value": "v"}` + "\n"
 
 // mockDestination fails every transaction after the first if laterErr is set.
 type mockDestination struct {
+	jsonl.Destination
 	transactions [][]client.Operation
 	scopes       []string
 	laterErr     error
@@ -34,6 +35,10 @@ func (*mockDestination) ListTables(context.Context) ([]client.TableSettings, err
 	return []client.TableSettings{
 		{Name: "t", DefaultScope: new("strict")}, {Name: "events", DefaultScope: new("async")},
 	}, nil
+}
+
+func (*mockDestination) ListIndexes(context.Context, string) ([]client.IndexStatus, error) {
+	return nil, nil
 }
 
 func (d *mockDestination) Commit(
@@ -108,6 +113,11 @@ func TestBadLineEndsTheImportAfterTheLinesBeforeIt(t *testing.T) {
 		`{"key":"k","value":"` + "\xe4" + `"}`:                               "UTF-8",
 		`{"key":"k","value":"v","ttl_seconds":9.0}`:                          `field "ttl_seconds": got JSON number 9.0, expected an unsigned 32-bit integer`,
 		`{"key":"k","value":"v","table":1}`:                                  `field "table": got JSON number, expected a string`,
+		`{"key":"k","delete":true,"value":""}`:                               "a line with delete has no value",
+		`{"key":"k","delete":true,"ttl_seconds":1}`:                          "a line with delete has no value",
+		`{"key":"k","delete":false}`:                                         "value: the field is missing",
+		`{"key":"k","delete":"true"}`:                                        `field "delete"`,
+		`{"table":"t","key":"","delete":true}`:                               "key is empty",
 		`{"key":"k"}`:                                                        "value: the field is missing",
 		`{"key":"k","value":"v","Key":"other"}`:                              `field "Key" is repeated`,
 		`{"key":"k","value":"v","ttl_seconds":0}`:                            "ttl_seconds is 0",

@@ -25,6 +25,8 @@ type record[Field any] struct {
 	TTLSeconds *uint32      `json:"ttl_seconds,omitempty"`
 	// ExpiresAt is in Unix milliseconds.
 	ExpiresAt *int64 `json:"expires_at,omitempty"`
+	// Delete replaces Value and the expiry.
+	Delete bool `json:"delete,omitempty"`
 }
 
 // row is a parsed line. At most one of ttl and expiresAt is set.
@@ -34,6 +36,7 @@ type row struct {
 	key, value []byte
 	ttl        time.Duration
 	expiresAt  time.Time
+	isDelete   bool
 }
 
 // parseLine returns the row that a line describes. Its table may be empty.
@@ -44,7 +47,7 @@ func parseLine(line []byte) (parsed row, err error) {
 	var fields record[json.RawMessage]
 	err = strictjson.Decode(line, &fields)
 	if err != nil {
-		const expected = "one JSON object per line, with key, value and optionally table and ttl_seconds or expires_at"
+		const expected = "one JSON object per line, with key, value or delete, and optionally table and ttl_seconds or expires_at"
 		return parsed, fmt.Errorf("%w; expected %s", err, expected)
 	}
 	parsed.table = fields.Table
@@ -52,7 +55,11 @@ func parseLine(line []byte) (parsed row, err error) {
 	if err != nil {
 		return parsed, fmt.Errorf("key: %w", err)
 	}
-	parsed.value, err = parseField(fields.Value)
+	if parsed.isDelete = fields.Delete; !parsed.isDelete {
+		parsed.value, err = parseField(fields.Value)
+	} else if fields.Value != nil || fields.TTLSeconds != nil || fields.ExpiresAt != nil {
+		return parsed, errors.New("a line with delete has no value, ttl_seconds or expires_at")
+	}
 	if err != nil {
 		return parsed, fmt.Errorf("value: %w", err)
 	}
