@@ -47,7 +47,7 @@ func (c adminCluster) GetConsumers() admin.Consumers { return c.instance.data.fe
 
 func (w sampleWriter) writeFeed(stats feed.Stats) {
 	w.writeCounter("quorate_feed_pages_total", "CHANGES commands that this node has served.", float64(stats.PageCount))
-	w.writeCounter("quorate_feed_backlog_reads_total", "Reads of the log for consumers that were more than 1 to 2 s behind.",
+	w.writeCounter("quorate_feed_backlog_reads_total", "Reads of the log for consumers that were behind its cache.",
 		float64(stats.BacklogChunkCount))
 	w.writeGauge("quorate_feed_cache_bytes", "Memory of the change feed's decoded frames.", float64(stats.CachedBytes))
 }

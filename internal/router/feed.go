@@ -23,6 +23,8 @@ const (
 	fetchSlotCount, userFetchSlotCount = 256, 32
 	// discardSlotCount bounds the large pages that are being read for a watch or a search.
 	discardSlotCount, userDiscardSlotCount = 4, 2
+	// changesPerYield is about 100 µs of decoding. On a saturated router, each yield waits behind every other consumer's.
+	changesPerYield = 64
 )
 
 // feed reads the change feed from the nodes.
@@ -181,7 +183,9 @@ func decodeChanges(reply resp.Value) (page api.ChangesPage, err error) {
 	elements := reply.GetField("changes").Elements
 	page.Changes = make([]api.Change, len(elements))
 	for i, element := range elements {
-		background.Yield()
+		if i%changesPerYield == changesPerYield-1 {
+			background.Yield()
+		}
 		change := &page.Changes[i]
 		change.Table = element.GetField("table").GetText()
 		change.Delete = element.GetField("operation").GetText() == "delete"

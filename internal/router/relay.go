@@ -253,7 +253,9 @@ func (r *turnReader) Read(buffer []byte) (int, error) {
 		maxBytes = relayStepBytes
 	}
 	count, err := r.source.Read(buffer[:min(len(buffer), maxBytes)])
-	background.Yield()
+	if r.byteCount > 0 {
+		background.Yield() // A consumer that gets a small page from a watch yields by itself.
+	}
 	r.byteCount += count
 	return count, err
 }

@@ -13,7 +13,9 @@ const (
 	DefaultCacheBytes = 128 << 20
 	// A chunk is cached for one to two cacheLifetimes. So an idle feed holds no memory, and no frame is served for long
 	// after the log has dropped it.
-	cacheLifetime = time.Second
+	cacheLifetime = 4 * time.Second
+	// maxRunLength bounds the work of one lookup. A live chunk often has only one frame.
+	maxRunLength = 64
 )
 
 // tier divides the log at the index that was applied one to two cacheLifetimes ago. Each tier has its own readers, memory
@@ -55,37 +57,36 @@ type evictionQueue struct {
 	addedCount uint64
 }
 
-// findChunk returns the chunk that holds index, or else nil. It also returns the tier of index.
-func (c *chunkCache) findChunk(index uint64) (*chunk, tier) {
+// findChunks returns up to maxRunLength consecutive chunks, from the one that holds index. It also returns the tier of index.
+func (c *chunkCache) findChunks(index uint64) (run []*chunk, indexTier tier) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordUseLocked()
-	indexTier := tierBacklog
-	if index > c.liveAfterIndex {
-		indexTier = tierLive
+	if index <= c.liveAfterIndex {
+		indexTier = tierBacklog
 	}
-	if next := c.findNextChunk(index); next != nil && next.firstIndex <= index {
-		return next.chunk, indexTier
-	}
-	return nil, indexTier
+	c.chunks.Ascend(index, func(_ uint64, cached *cachedChunk) bool {
+		if cached.firstIndex > index {
+			return false
+		}
+		run, index = append(run, cached.chunk), cached.last.Index+1
+		return len(run) < maxRunLength
+	})
+	return run, indexTier
 }
 
 // findGapEnd returns the index up to which the cache lacks what follows index.
 func (c *chunkCache) findGapEnd(index uint64) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if next := c.findNextChunk(index); next != nil && next.firstIndex > index {
-		return next.firstIndex - 1
-	}
-	return math.MaxUint64
-}
-
-func (c *chunkCache) findNextChunk(index uint64) (next *cachedChunk) {
-	c.chunks.Ascend(index, func(_ uint64, cached *cachedChunk) bool {
-		next = cached
+	endIndex := uint64(math.MaxUint64)
+	c.chunks.Ascend(index, func(_ uint64, next *cachedChunk) bool {
+		if next.firstIndex > index {
+			endIndex = next.firstIndex - 1
+		}
 		return false
 	})
-	return next
+	return endIndex
 }
 
 // recordUse keeps the live tier open while consumers wait without reading.

@@ -65,14 +65,16 @@ type sharedRow struct {
 }
 
 // newChunk indexes a prefix of frames, which are applied and not empty.
-func newChunk(frames []logentry.Frame, effects Effects) (*chunk, error) {
+func newChunk(frames []logentry.Frame, effects Effects, indexTier tier) (*chunk, error) {
 	c := &chunk{firstIndex: frames[0].FirstIndex}
 	aborted, err := effects.ListAborted(c.firstIndex, frames[len(frames)-1].LastIndex)
 	if err != nil {
 		return nil, diskError{err}
 	}
 	for i := 0; i < len(frames) && frames[i].Epoch == frames[0].Epoch && c.byteCount < maxChunkBytes; i++ {
-		background.Yield()
+		if indexTier == tierBacklog {
+			background.Yield() // Every live consumer waits for the one reader of its tier.
+		}
 		if err := c.addFrame(&frames[i], aborted, effects); err != nil {
 			return nil, diskError{err}
 		}

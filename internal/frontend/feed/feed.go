@@ -188,9 +188,11 @@ func (r *pageReader) readLatestWrites(ctx context.Context) error {
 		return err
 	}
 	index := max(r.latestIndex, r.request.After.Index)
-	// The interval grows, so that a cursor from the future costs few wakeups.
+	// The interval grows, so that a cursor from the future costs few wakeups. A longer first one makes the pages of a
+	// blocking consumer fewer, but a command without BLOCK may hold one of a router's few slots.
+	firstInterval := min(max(r.request.Block, time.Millisecond), pollInterval)
 	for waited := time.Since(r.latestFoundAt); waited < applyTimeout && r.store.GetApplied().Index < index; {
-		interval := min(max(pollInterval, waited/2), applyTimeout-waited)
+		interval := min(max(firstInterval, waited/2), applyTimeout-waited)
 		if !sleep.For(ctx, interval) {
 			break
 		}

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/storage"
@@ -17,18 +16,17 @@ import (
 
 const readBytes = 256 << 10
 
-// loadChunk returns the chunk that holds index, or nil if that is not applied. Its error matches storage.ErrTrimmed if the
-// log starts later, and either the archive lacks index or usesArchive is false.
-func (f *Feed) loadChunk(ctx context.Context, index uint64, usesArchive bool) (*chunk, tier, error) {
-	background.Yield()
-	loaded, indexTier := f.cache.findChunk(index)
+// loadChunks returns consecutive chunks from the one that holds index, or none if that is not applied. Its error matches
+// storage.ErrTrimmed if the log starts later, and either the archive lacks index or usesArchive is false.
+func (f *Feed) loadChunks(ctx context.Context, index uint64, usesArchive bool) ([]*chunk, tier, error) {
+	loaded, indexTier := f.cache.findChunks(index)
 	var err error
 	switch {
 	case loaded != nil:
 	case indexTier == tierLive:
 		loaded, err = f.readLiveChunk(index)
 	default:
-		loaded, err = f.loadInSlot(ctx, func() (*chunk, error) { return f.readChunk(index, tierBacklog) })
+		loaded, err = f.loadInSlot(ctx, func() ([]*chunk, error) { return f.readChunk(index, tierBacklog) })
 	}
 	if errors.Is(err, storage.ErrTrimmed) && usesArchive && f.archiveReader != nil {
 		loaded, err = f.loadArchivedChunk(ctx, index, err)
@@ -36,13 +34,13 @@ func (f *Feed) loadChunk(ctx context.Context, index uint64, usesArchive bool) (*
 	return loaded, indexTier, err
 }
 
-func (f *Feed) readLiveChunk(index uint64) (*chunk, error) {
+func (f *Feed) readLiveChunk(index uint64) ([]*chunk, error) {
 	f.liveReadMutex.Lock()
 	defer f.liveReadMutex.Unlock()
 	return f.readChunk(index, tierLive)
 }
 
-func (f *Feed) loadInSlot(ctx context.Context, load func() (*chunk, error)) (*chunk, error) {
+func (f *Feed) loadInSlot(ctx context.Context, load func() ([]*chunk, error)) ([]*chunk, error) {
 	release, err := f.backlogReadSlots.Acquire(ctx, fairshare.GetOwner(ctx))
 	if err != nil {
 		return nil, err
@@ -52,8 +50,8 @@ func (f *Feed) loadInSlot(ctx context.Context, load func() (*chunk, error)) (*ch
 }
 
 // readChunk reads the log, unless another consumer has cached index while this one waited.
-func (f *Feed) readChunk(index uint64, indexTier tier) (*chunk, error) {
-	if cached, _ := f.cache.findChunk(index); cached != nil {
+func (f *Feed) readChunk(index uint64, indexTier tier) ([]*chunk, error) {
+	if cached, _ := f.cache.findChunks(index); cached != nil {
 		return cached, nil
 	}
 	lastIndex, history := min(f.store.GetApplied().Index, f.cache.findGapEnd(index)), f.cluster.GetState().History
@@ -61,16 +59,17 @@ func (f *Feed) readChunk(index uint64, indexTier tier) (*chunk, error) {
 	if frames = logentry.CutUnapplied(frames, lastIndex, history.Contains); len(frames) == 0 {
 		return nil, err
 	}
-	read, err := newChunk(frames, f.store)
-	if err == nil {
-		f.cache.addChunk(read, indexTier)
+	read, err := newChunk(frames, f.store, indexTier)
+	if err != nil {
+		return nil, err
 	}
-	return read, err
+	f.cache.addChunk(read, indexTier)
+	return []*chunk{read}, nil
 }
 
 // loadArchivedChunk returns logErr if the archive lacks index. The cache does not get the chunk, because position 0:0
 // stands for the start of the log.
-func (f *Feed) loadArchivedChunk(ctx context.Context, index uint64, logErr error) (*chunk, error) {
+func (f *Feed) loadArchivedChunk(ctx context.Context, index uint64, logErr error) ([]*chunk, error) {
 	segment, err := f.archiveReader.loadSegment(ctx, f.cluster.GetState().ClusterID, index)
 	if errors.Is(err, archive.ErrGap) {
 		return nil, logErr
@@ -83,7 +82,13 @@ func (f *Feed) loadArchivedChunk(ctx context.Context, index uint64, logErr error
 	if len(frames) == 0 {
 		return nil, nil
 	}
-	return f.loadInSlot(ctx, func() (*chunk, error) { return newChunk(frames, segment) })
+	return f.loadInSlot(ctx, func() ([]*chunk, error) {
+		read, err := newChunk(frames, segment, tierBacklog)
+		if err != nil {
+			return nil, err
+		}
+		return []*chunk{read}, nil
+	})
 }
 
 // readLog repeats a read that finds damage, which only then counts as such.

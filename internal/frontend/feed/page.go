@@ -31,11 +31,22 @@ type pageReader struct {
 	latestIndex   uint64
 	latestFoundAt time.Time
 	// isBehind says that the last readApplied had a valid cursor, but could not reach the applied position.
-	isBehind bool
+	isBehind        bool
+	unitsUntilYield int
 }
 
 func (r *pageReader) isFull() bool {
 	return len(r.page.Changes) >= r.request.Limit || r.byteCount >= api.MaxRangeBytes
+}
+
+// recordWork yields before the first step, and then about every 100 µs. A unit is about 50 ns. On a saturated node, each
+// yield waits behind every other consumer's, so one for each step would multiply the delay of a small page.
+func (r *pageReader) recordWork(unitCount int) {
+	const unitsPerYield = 2000
+	if r.unitsUntilYield -= unitCount; r.unitsUntilYield < 0 {
+		r.unitsUntilYield = unitsPerYield
+		background.Yield()
+	}
 }
 
 func (r *pageReader) canGrow() bool { return !r.isFull() && !r.needsTurn }
@@ -60,9 +71,11 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 		lastWriteIndex = r.store.GetLastWriteIndex(tables.findTableID(r.request.Table))
 	}
 	for hasMore := true; hasMore && r.page.Next.Index < min(applied.Index, lastWriteIndex); {
-		loaded, chunkTier, err := r.loadChunk(ctx, r.page.Next.Index+1, !r.selectsOldest())
-		if hasMore = loaded != nil; hasMore {
-			hasMore, err = r.addChunk(tables, loaded, applied.Index)
+		loaded, chunkTier, err := r.loadChunks(ctx, r.page.Next.Index+1, !r.selectsOldest())
+		hasMore = loaded != nil
+		for i := 0; hasMore && i < len(loaded) && r.page.Next.Index < applied.Index; i++ {
+			r.recordWork(len(loaded[i].writes)/16 + 1)
+			hasMore, err = r.addChunk(tables, loaded[i], applied.Index)
 		}
 		if errors.Is(err, storage.ErrTrimmed) {
 			hasMore, err = true, r.skipTrimmed()
@@ -157,11 +170,11 @@ func (r *pageReader) addChunk(tables *tableIndex, c *chunk, appliedIndex uint64)
 
 // addEntry adds the selected writes of one entry of c, unless that sets needsTurn.
 func (r *pageReader) addEntry(tables *tableIndex, c *chunk, selected []*effectiveWrite) error {
-	background.Yield()
 	byteCount := r.byteCount
 	for _, write := range selected {
 		byteCount += len(write.Key) + storedvalue.GetSize(write.Value)
 	}
+	r.recordWork(16*len(selected) + (byteCount-r.byteCount)/64)
 	estimatedSize := byteCount + api.ChangeOverheadBytes*(len(r.page.Changes)+len(selected))
 	if r.needsTurn = !r.turn.IsTaken() && estimatedSize > api.SmallPageBytes; r.needsTurn {
 		return nil

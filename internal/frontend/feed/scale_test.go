@@ -233,7 +233,7 @@ func TestCacheStaysWithinItsBoundAndIsEmptyWhenIdle(t *testing.T) {
 			}
 		}
 		require.Greater(t, changes.GetStats().CachedBytes, cacheBytes/2)
-		time.Sleep(3 * time.Second)
+		time.Sleep(10 * time.Second)
 		require.Zero(t, changes.GetStats().CachedBytes)
 	})
 }

@@ -162,15 +162,15 @@ func (f *Feed) newCursor(ctx context.Context, position api.Position) consumers.C
 	// A frame has the time 0 if it precedes the cluster's time.
 	result := consumers.Cursor{Position: position, UnixMillis: cmp.Or(f.store.GetAppliedMillis(), time.Now().UnixMilli())}
 	for index := position.Index; index < f.store.GetApplied().Index; {
-		loaded, _, _ := f.loadChunk(ctx, index+1, position.Index > 0) // The page's own read reports any error.
+		loaded, _, _ := f.loadChunks(ctx, index+1, position.Index > 0) // The page's own read reports any error.
 		if loaded == nil {
 			break
 		}
-		if unixMillis := loaded.findTime(index); unixMillis != 0 {
+		if unixMillis := loaded[0].findTime(index); unixMillis != 0 {
 			result.UnixMillis = unixMillis
 			break
 		}
-		index = loaded.last.Index
+		index = loaded[0].last.Index
 	}
 	return result
 }

@@ -134,16 +134,17 @@ func (f *Feed) findUncheckedIndex(appliedIndex uint64) uint64 {
 // consumers then wake, and get any error from their own reads.
 func (f *Feed) loadLiveChunks(afterIndex, lastIndex uint64) (chunks []*chunk) {
 	for byteCount := 0; afterIndex < lastIndex; {
-		loaded, indexTier := f.cache.findChunk(afterIndex + 1)
+		loaded, indexTier := f.cache.findChunks(afterIndex + 1)
 		if loaded == nil && indexTier == tierLive {
 			loaded, _ = f.readLiveChunk(afterIndex + 1)
 		}
 		if loaded == nil || byteCount > f.cache.maxBytes/4 {
 			return nil
 		}
-		chunks = append(chunks, loaded)
-		afterIndex = loaded.last.Index
-		byteCount += loaded.byteCount
+		chunks = append(chunks, loaded...)
+		for _, c := range loaded {
+			afterIndex, byteCount = c.last.Index, byteCount+c.byteCount
+		}
 	}
 	return chunks
 }

@@ -17,6 +17,7 @@ type pageEncoder struct {
 // encodeChanges returns the reply in consecutive parts, which may alias page.
 func encodeChanges(protocol resp.Protocol, page *api.ChangesPage) [][]byte {
 	copiedBytes := page.EstimateSize()
+	isSmall := copiedBytes <= api.SmallPageBytes // Its reader has just yielded.
 	for i := range page.Changes {
 		if valueBytes := len(page.Changes[i].Value); valueBytes >= writeSizeBytes {
 			copiedBytes -= valueBytes
@@ -26,7 +27,9 @@ func encodeChanges(protocol resp.Protocol, page *api.ChangesPage) [][]byte {
 	buffer = resp.AppendArrayHeader(resp.AppendBulk(buffer, "changes"), len(page.Changes))
 	encoder := pageEncoder{protocol: protocol, buffer: buffer}
 	for i := range page.Changes {
-		background.Yield()
+		if !isSmall {
+			background.Yield()
+		}
 		encoder.addChange(&page.Changes[i])
 	}
 	return append(encoder.parts, appendPositionField(encoder.buffer, "next", page.Next))
