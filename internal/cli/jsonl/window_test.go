@@ -1,0 +1,195 @@
+package jsonl_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/cli/jsonl"
+)
+
+// modelDestination has the table t, and commits each transaction after a random delay.
+type modelDestination struct {
+	mockDestination
+	isUnique    bool
+	delayFactor int
+	// getFailure, unless nil, gets the number of each transaction from 0. beforeCommit may change rows.
+	getFailure   func(number int) error
+	beforeCommit func()
+
+	mutex                                      sync.Mutex
+	random                                     *rand.Rand
+	rows                                       map[string]string
+	commitCount, runningCount, maxRunningCount int
+}
+
+func newModelDestination(seed uint64) *modelDestination {
+	return &modelDestination{random: rand.New(rand.NewPCG(seed, 1)), rows: map[string]string{}, delayFactor: 1}
+}
+
+func (d *modelDestination) ListIndexes(context.Context, string) ([]client.IndexStatus, error) {
+	return []client.IndexStatus{{IndexDefinition: client.IndexDefinition{Table: "t", Unique: d.isUnique}}}, nil
+}
+
+func (d *modelDestination) Get(_ context.Context, _, key string, _ client.ReadOptions) (item client.Item, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, item.Found = d.rows[key]
+	return item, nil
+}
+
+func (d *modelDestination) Commit(_ context.Context, _ client.WriteOptions, operations ...client.Operation) (client.Receipt, error) {
+	d.mutex.Lock()
+	number, delay := d.commitCount, time.Duration(d.delayFactor*(1+d.random.IntN(20)))*time.Millisecond
+	d.commitCount++
+	d.runningCount++
+	d.maxRunningCount = max(d.maxRunningCount, d.runningCount)
+	d.mutex.Unlock()
+	time.Sleep(delay)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.runningCount--
+	if d.getFailure != nil {
+		if err := d.getFailure(number); err != nil {
+			return client.Receipt{}, err
+		}
+	}
+	if d.beforeCommit != nil {
+		d.beforeCommit()
+	}
+	rows := maps.Clone(d.rows)
+	for i, operation := range operations {
+		fields := reflect.ValueOf(operation)
+		key := fields.FieldByName("key").String()
+		_, exists := rows[key]
+		switch {
+		case fields.FieldByName("name").String() == "DELETE":
+			delete(rows, key)
+		case exists && fields.FieldByName("modifiers").Len() > 0:
+			return client.Receipt{}, &client.Error{Code: client.ErrConflict, Operation: i + 1, Reason: "exists"}
+		default:
+			rows[key] = fields.FieldByName("operand").String()
+		}
+	}
+	d.rows = rows
+	return client.Receipt{Rule: "strict"}, nil
+}
+
+func (d *modelDestination) runImport(t *testing.T, text string, options jsonl.ImportOptions) (jsonl.ImportResult, error) {
+	options.Table, options.Concurrency = "t", 8
+	return jsonl.Import(t.Context(), d, strings.NewReader(text), options)
+}
+
+func formatDistinctLines(count int) string {
+	var text strings.Builder
+	for serial := range count {
+		fmt.Fprintf(&text, `{"key": %d, "value": "imported"}`+"\n", serial)
+	}
+	return text.String()
+}
+
+func TestParallelImportWithFailuresEndsAsASequentialOne(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			random, expected := rand.New(rand.NewPCG(seed, 0)), map[string]string{}
+			options := jsonl.ImportOptions{IfAbsent: seed%2 == 0, RowsPerSecond: 2000}
+			var text strings.Builder
+			for serial := range 1500 {
+				key, value := fmt.Sprint(serial), fmt.Sprint("v", serial)
+				if random.IntN(100) == 0 {
+					key = fmt.Sprint(max(serial-random.IntN(400), 0))
+				}
+				if _, exists := expected[key]; exists && !options.IfAbsent && random.IntN(2) == 0 {
+					fmt.Fprintf(&text, `{"key": %q, "delete": true}`+"\n", key)
+					delete(expected, key)
+					continue
+				} else if !exists || !options.IfAbsent {
+					expected[key] = value
+				}
+				fmt.Fprintf(&text, `{"key": %q, "value": %q}`+"\n", key, value)
+			}
+			destination := newModelDestination(seed)
+			destination.delayFactor = 30
+			destination.getFailure = func(int) error {
+				if destination.random.IntN(8) == 0 {
+					return &client.Error{Code: client.ErrRefused}
+				}
+				return nil
+			}
+			for result := (jsonl.ImportResult{}); !result.Complete; options.StartLine = result.NextLine {
+				result, _ = destination.runImport(t, text.String(), options)
+				require.Equal(t, result.NextLine-result.FirstLine, result.RowCount+result.ExistingRowCount)
+			}
+			require.Equal(t, expected, destination.rows, "seed %d", seed)
+		})
+	}
+}
+
+func TestOnlyAUniqueIndexSerializesDistinctKeys(t *testing.T) {
+	for isUnique, expectedCount := range map[bool]int{false: 8, true: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			destination := newModelDestination(0)
+			destination.isUnique = isUnique
+			_, err := destination.runImport(t, formatDistinctLines(10_000), jsonl.ImportOptions{})
+			require.NoError(t, err)
+			assert.Equal(t, expectedCount, destination.maxRunningCount)
+		})
+	}
+}
+
+func TestResultStatesWhatFollowsAFailedTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		destination := newModelDestination(0)
+		destination.getFailure = func(number int) error {
+			if number == 2 || number == 3 {
+				return &client.Error{Code: client.ErrUnknown, RequestID: fmt.Sprint("r", number)}
+			}
+			return nil
+		}
+		destination.delayFactor = 10_000 // Every transaction starts before the first ends.
+		result, err := destination.runImport(t, formatDistinctLines(500), jsonl.ImportOptions{RowsPerSecond: 2000})
+		require.ErrorIs(t, err, client.ErrUnknown)
+		assert.Equal(t, []int{200, 201, 300, 100}, []int{result.RowCount, result.NextLine, result.LastUnknownLine, result.LaterRowCount})
+		assert.Equal(t, "r2", result.UnknownID)
+		assert.Equal(t, []jsonl.UnknownTransaction{{FirstLine: 301, LastLine: 400, ID: "r3"}}, result.LaterUnknown)
+	})
+}
+
+func TestIfAbsentKeepsRowsThatAppearDuringTheImport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		destination := newModelDestination(0)
+		for serial := range 500 {
+			destination.rows[fmt.Sprint(2*serial)] = "live"
+		}
+		destination.beforeCommit = func() { destination.rows[fmt.Sprint(2*min(destination.commitCount, 3)+1)] = "live" }
+		result, err := destination.runImport(t, formatDistinctLines(1000), jsonl.ImportOptions{IfAbsent: true})
+		require.NoError(t, err)
+		assert.Equal(t, []int{497, 503, 4}, []int{result.RowCount, result.ExistingRowCount, destination.commitCount})
+		assert.Equal(t, 503, strings.Count(fmt.Sprint(destination.rows), "live"))
+
+		_, err = destination.runImport(t, `{"key": 0, "delete": true}`, jsonl.ImportOptions{IfAbsent: true})
+		require.ErrorContains(t, err, "line 1: --if-absent never changes an existing row")
+	})
+}
+
+func TestRateLimitsTheRows(t *testing.T) {
+	for _, rowsPerSecond := range []int{1, 30, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			_, err := newModelDestination(0).runImport(t, formatDistinctLines(10*rowsPerSecond+2), jsonl.ImportOptions{RowsPerSecond: rowsPerSecond})
+			require.NoError(t, err)
+			assert.InDelta(t, 10, time.Since(startTime).Seconds(), 0.2)
+		})
+	}
+}

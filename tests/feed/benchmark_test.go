@@ -1,0 +1,117 @@
+package feed_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
+)
+
+var (
+	groups         = flag.String("groups", "a=3", "the data nodes of BenchmarkConsumers")
+	routerCount    = flag.Int("routers", 4, "its routers, which share the writers and the consumers")
+	writeRate      = flag.Int("rate", 40_000, "its writes per second")
+	tableCount     = flag.Int("tables", 40, "its tables")
+	partitionCount = flag.Int("partitions", 50, "its consumers of each table")
+	behindCount    = flag.Int("behind", 0, "its further consumers, which read the log from its start again and again")
+	valueBytes     = flag.Int("value-bytes", 200, "the size of its values")
+	isNamed        = flag.Bool("named", false, "gives its consumers names")
+)
+
+// BenchmarkConsumers reports the time from a write's scheduled start to its consumer, over 10 s after 5 s of warm-up.
+// Run it with -benchtime 1x.
+func BenchmarkConsumers(b *testing.B) {
+	const warmUp, duration, writerCount = 5 * time.Second, 10 * time.Second, 2000
+	cluster := clustertest.StartCluster(b, devcluster.Options{Groups: *groups, NoProxy: true, RouterCount: *routerCount})
+	var databases []*client.Client
+	for _, router := range cluster.GetManifest().Routers {
+		databases = append(databases, clustertest.NewClient(b, client.Options{Addresses: []string{router.ClientAddress}}))
+	}
+	for index := range *tableCount {
+		_, err := databases[0].CreateTable(b.Context(), client.TableSettings{Name: fmt.Sprint("t", index)})
+		require.NoError(b, err)
+	}
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	startTime := time.Now()
+	isMeasured := func(offset time.Duration) bool { return offset >= warmUp && offset < warmUp+duration }
+	var consumers, writers sync.WaitGroup
+	var mutex sync.Mutex
+	var changeDelays, writeDelays []time.Duration
+	recordDelay := func(delays *[]time.Duration, offset time.Duration) {
+		if isMeasured(offset) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			*delays = append(*delays, time.Since(startTime)-offset)
+		}
+	}
+	for index := range *tableCount {
+		query := client.ChangesQuery{StartsNow: true, Table: fmt.Sprint("t", index)}
+		if *isNamed {
+			query.Consumer = query.Table
+		}
+		consumers.Go(func() {
+			err := databases[index%len(databases)].FollowPartitions(ctx, query, *partitionCount, func(_ context.Context, page client.ChangesPage) error {
+				for _, change := range page.Changes {
+					offset, _ := strconv.Atoi(string(change.Value[:16]))
+					recordDelay(&changeDelays, time.Duration(offset))
+				}
+				return nil
+			})
+			assert.ErrorIs(b, err, context.Canceled)
+		})
+	}
+	var behindChangeCount atomic.Int64
+	for index := range *behindCount {
+		consumers.Go(func() {
+			for query := (client.ChangesQuery{Table: fmt.Sprint("t", index%*tableCount)}); ctx.Err() == nil; {
+				page, _ := databases[index%len(databases)].GetChanges(ctx, query) // An error starts it again too.
+				behindChangeCount.Add(int64(len(page.Changes)))
+				if query.After = page.Next; len(page.Changes) < 1000 {
+					query.After = client.Position{}
+				}
+			}
+		})
+	}
+	interval, padding := time.Second/time.Duration(*writeRate), strings.Repeat("x", *valueBytes-16)
+	for writer := range writerCount {
+		writers.Go(func() {
+			for offset := time.Duration(writer) * interval; offset < warmUp+duration; offset += writerCount * interval {
+				sleep.For(ctx, offset-time.Since(startTime))
+				table, value := fmt.Sprint("t", rand.IntN(*tableCount)), fmt.Appendf(nil, "%016d%s", offset, padding)
+				if _, err := databases[writer%len(databases)].Put(ctx, table, fmt.Sprint(rand.IntN(1_000_000)), value); assert.NoError(b, err) {
+					recordDelay(&writeDelays, offset)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	assert.Eventually(b, func() bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return len(changeDelays) == len(writeDelays)
+	}, waitTimeout, pollInterval, "each write reaches one consumer")
+	cancel()
+	consumers.Wait()
+	for name, delays := range map[string][]time.Duration{"change": changeDelays, "write": writeDelays} {
+		slices.Sort(delays)
+		b.ReportMetric(delays[len(delays)/2].Seconds()*1000, name+"-p50-ms")
+		b.ReportMetric(delays[len(delays)*99/100].Seconds()*1000, name+"-p99-ms")
+	}
+	b.ReportMetric(float64(behindChangeCount.Load())/time.Since(startTime).Seconds(), "behind-changes/s")
+}
