@@ -13,7 +13,7 @@ import (
 const (
 	// minExcessPercent is how much longer than the later steps a late replica takes.
 	minExcessPercent = 50
-	// risingPercent is the wait at which a rising latency earns a hold, before any write times out.
+	// risingPercent is the wait at which a rising latency earns a skip, before any write times out.
 	risingPercent = 90
 )
 
@@ -57,15 +57,17 @@ type ScopeState struct {
 }
 
 type stepState struct {
-	// skipped holds the replicas that the step does not wait for, and held those of them that are under a hold.
+	// skipped holds the replicas that the step does not wait for. held is those of them that are skipped even while they
+	// are in time: for the hold, or for a rising latency.
 	skipped, held api.NodeSet
 	// skippedAt holds the time at which each replica last entered skipped.
 	skippedAt [api.MaxMembers]host.Time
-	// cause is in skipped while the step is degraded.
-	cause      api.NodeID
-	replicas   [api.MaxMembers]lateness
-	stalls     stallHistory
-	longStalls longStalls
+	// cause is api.NoNode unless the step is degraded.
+	cause    api.NodeID
+	replicas [api.MaxMembers]lateness
+	stalls   stallHistory
+	budget   stallBudget
+	hold     hold
 	// fallbackTimelyAt is when a later step was last expected to be met within this one's timeout.
 	fallbackTimelyAt host.Time
 }
@@ -84,7 +86,7 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 			first = i
 			step.cause = api.NoNode
 		} else {
-			m.updateCause(step)
+			m.updateCause(now, step)
 		}
 		if i > 0 {
 			fallbackWait = min(fallbackWait, m.waits.findForRule(&definition.Rule))
@@ -93,13 +95,12 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 	return first
 }
 
-// updateSkipped skips the late replicas whose stall exceeds the timeout by the grace period, and those under a hold.
-// fallbackWait is how long the fastest later step takes.
+// updateSkipped skips the late replicas whose stall exceeds the timeout by the grace period, those whose latency is
+// rising, and those that caused the hold. fallbackWait is how long the fastest later step takes.
 func (m *Monitor) updateSkipped(
 	now host.Time, elapsed time.Duration, step *stepState, definition *scope.Step, fallbackWait time.Duration,
 ) {
 	timeout, nodes := definition.Timeout, definition.Rule.GetNodes()
-	replicaCount := nodes.Count() - 1 // One of nodes is usually the leader.
 	step.stalls.advance(now)
 	grace := step.stalls.getGrace(timeout)
 	isStarting := m.replicas.GetEpochAge(now) <= stallTimeout
@@ -114,22 +115,26 @@ func (m *Monitor) updateSkipped(
 		step.fallbackTimelyAt = now
 	}
 	isFallbackUsuallyTimely := now-step.fallbackTimelyAt < maxGrace
-	previous := step.skipped
+	previous, previousHeld := step.skipped, step.held
 	step.skipped = nodes & m.replicas.GetSuspects()
 	step.held = 0
+	var stalled, faulty api.NodeSet
 	for node := range nodes.All() {
 		record, wait := &step.replicas[node], m.waits.get(node)
-		wasHeld := record.isHeld(now)
+		wasHeld := previousHeld.Contains(node)
 		switch {
 		case wait > lateWait:
 			record.addLateTime(now, elapsed)
 			// A replica that still confirms has not failed, and a queue of a few milliseconds drains by itself.
 			excess := max(m.replicas.GetConfirmGap(now, node), now-record.lateSince) - timeout
-			isNewLongStall := record.peakExcess <= minLongStall && excess > minLongStall && !isStarting
-			if isNewLongStall && step.longStalls.add(now, node, replicaCount) {
-				record.holdUntil(now + repeatedHold)
-			}
 			record.peakExcess = max(record.peakExcess, excess)
+			if record.accumulated == faultThreshold {
+				faulty = faulty.With(node)
+			}
+			// If the later steps time out as well, the step has no strict receipts between the stalls, and cannot flap.
+			if now-record.lateSince > minLongStall && !isStarting && isFallbackUsuallyTimely {
+				stalled = stalled.With(node)
+			}
 			// While the later steps also exceed the timeout, an early skip would speed up no write.
 			isDue := (excess >= grace && fallbackWait <= timeout) || now-record.lateSince > maxGrace
 			if isDue || previous.Contains(node) {
@@ -150,11 +155,16 @@ func (m *Monitor) updateSkipped(
 		if (wasHeld || wait >= timeout*risingPercent/100) && m.replicas.IsLatencyRising(node, timeout, wait) {
 			record.recordRise(now)
 		}
-		record.flaps.update(now, record.isHeldForFault(now) || (record.peakExcess > minListedDuration && !isStarting),
-			func() bool { return step.longStalls.isLastingCause(now, node, replicaCount) })
-		if record.isHeld(now) {
+		if record.isRising(now) {
 			step.held = step.held.With(node)
 		}
+	}
+	isExhausted := step.budget.update(elapsed, !definition.Rule.IsMetBy(nodes&^stalled))
+	if isExhausted || !definition.Rule.IsMetBy(nodes&^faulty) {
+		step.hold.recordFault(now, stalled|faulty)
+	}
+	if step.hold.isActive(now) {
+		step.held |= step.hold.nodes
 	}
 	step.skipped |= step.held
 	for node := range (step.skipped &^ previous).All() {
@@ -162,15 +172,16 @@ func (m *Monitor) updateSkipped(
 	}
 }
 
-// updateCause prefers a fault in progress to a hold that is running out, and otherwise keeps the cause.
-func (m *Monitor) updateCause(step *stepState) {
+// updateCause prefers a replica's lasting fault to the other causes of the hold, and those to a brief skip. It keeps
+// the cause if it can, so that stalls that move between the replicas are not an event each.
+func (m *Monitor) updateCause(now host.Time, step *stepState) {
 	var faulty api.NodeSet
-	for node := range step.held.All() {
-		if step.replicas[node].accumulated == faultThreshold {
+	for node := range step.skipped.All() {
+		if lateSince := step.replicas[node].lateSince; lateSince != 0 && now-lateSince > faultThreshold {
 			faulty = faulty.With(node)
 		}
 	}
-	candidates := cmp.Or(faulty, step.skipped)
+	candidates := cmp.Or(faulty, step.hold.listCauses(now, m.replicas.GetNodes()), step.skipped)
 	if step.cause != api.NoNode && candidates.Contains(step.cause) {
 		return
 	}

@@ -103,12 +103,9 @@ func (m *Monitor) describeChange(now host.Time, state *ScopeState, next decision
 		wait := m.waits.findForRule(&skipped.Rule).Round(100 * time.Microsecond)
 		event.Detail = fmt.Sprintf("predicted wait for %s is %v against a timeout of %v; %s",
 			skipped.Rule.Text, wait, skipped.Timeout, m.replicas.DescribeNode(now, cause.node))
-		record := &state.steps[cause.step-1].replicas[cause.node]
-		if heldUntil := record.flaps.last.heldUntil; now < heldUntil {
-			event.Detail += fmt.Sprintf("; its third degrade within %v, so the restore waits for at least %v",
-				flapWindow, (heldUntil - now).Round(time.Second))
-		} else if record.isRepeated && record.isHeld(now) {
-			event.Detail += fmt.Sprintf("; a repeated fault, so the restore waits for %v without one", repeatedHold)
+		if hold := &state.steps[cause.step-1].hold; hold.isActive(now) && hold.duration > firstHold {
+			event.Detail += fmt.Sprintf("; a repeated fault, so the restore waits for at least %v",
+				(hold.endsAt - now).Round(time.Second))
 		}
 	}
 	return event

@@ -6,24 +6,25 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// The measurements behind these values are in journal/degrade-policy.md.
+// This file decides when lateness is a fault. A replica is late while writes that a later step has met time out on it.
+// The measurements behind these values are in journal/degrade-policy.md and journal/scope-holds.md.
 const (
-	// faultThreshold of lateness is a fault. Timely confirmations reduce lateness at 1/recoveryDivisor of the rate
-	// at which it grows, so a replica that is late for more than a third of the time reaches it too.
+	// faultThreshold of one replica's lateness is a fault. Timely confirmations reduce it at 1/recoveryDivisor of the
+	// rate at which it grows, so a replica that is late for more than a third of the time reaches it.
 	faultThreshold  = 600 * time.Millisecond
 	recoveryDivisor = 2
-	// firstHold follows a fault. repeatedHold follows one that began within faultMemory of the last: it bridges the
-	// 10 s between the swings of an unstable replica.
-	firstHold    = time.Second
-	repeatedHold = 13 * time.Second
-	faultMemory  = 30 * time.Second
+	// A stall is long once its replica has been late for minLongStall. Shorter ones are the noise of healthy machines,
+	// and a client does not see one as a transition.
+	minLongStall = maxGrace
+	// A step's long stalls are a fault while they exceed stallAllowance, which refills at 1/refillDivisor of the time.
+	stallAllowance = 200 * time.Millisecond
+	refillDivisor  = 50
+	// A rising latency skips its replica for riseDuration, once in riseInterval.
+	riseDuration = time.Second
+	riseInterval = 30 * time.Second
 )
 
 // lateness is one replica's record against one step's timeout.
-//
-// A replica is late while writes that a later step has met time out on it. Skipping it for that long needs no memory.
-// A hold skips it afterwards too, and so gives up strict receipts that were available. It only spares the clients
-// transitions, so it takes a fault of this one replica, or longStalls that recur on it.
 type lateness struct {
 	// lateSince is 0 unless the replica is late.
 	lateSince host.Time
@@ -31,12 +32,8 @@ type lateness struct {
 	peakExcess time.Duration
 	// accumulated is at most faultThreshold.
 	accumulated time.Duration
-	// faultAt is the last moment of the last fault, or 0.
-	faultAt    host.Time
-	isRepeated bool
 	// risingAt is when a rising latency last predicted a fault, or 0.
 	risingAt host.Time
-	flaps    flapLimiter
 }
 
 func (l *lateness) addLateTime(now host.Time, elapsed time.Duration) {
@@ -46,52 +43,41 @@ func (l *lateness) addLateTime(now host.Time, elapsed time.Duration) {
 		return
 	}
 	l.accumulated = min(l.accumulated+elapsed, faultThreshold)
-	if l.accumulated == faultThreshold {
-		l.recordFault(now)
-	}
 }
 
 func (l *lateness) reduceLateness(elapsed time.Duration) {
 	l.accumulated = max(l.accumulated-elapsed/recoveryDivisor, 0)
 }
 
-func (l *lateness) recordFault(now host.Time) {
-	if interval := now - l.faultAt; l.faultAt != 0 && interval > firstHold {
-		l.isRepeated = interval < faultMemory
-	}
-	l.faultAt = now
-}
-
-// holdUntil starts the hold of a repeated fault, which lasts until endsAt.
-func (l *lateness) holdUntil(endsAt host.Time) {
-	l.faultAt = endsAt - repeatedHold
-	l.isRepeated = true
-}
-
-// recordRise earns only firstHold. A latency that rises again within faultMemory is oscillating, and may never reach
-// the timeout, so that predicts nothing.
+// recordRise ignores a latency that rises again within riseInterval. It is oscillating, and may never reach the timeout.
 func (l *lateness) recordRise(now host.Time) {
-	if interval := now - l.risingAt; l.risingAt == 0 || interval < firstHold || interval > faultMemory {
+	if l.risingAt == 0 || l.isRising(now) || now-l.risingAt > riseInterval {
 		l.risingAt = now
 	}
 }
 
-func (l *lateness) isHeld(now host.Time) bool {
-	return l.isHeldForFault(now) || now < l.flaps.last.heldUntil || (l.risingAt != 0 && now-l.risingAt < firstHold)
+func (l *lateness) isRising(now host.Time) bool {
+	return l.risingAt != 0 && now-l.risingAt < riseDuration
 }
 
-func (l *lateness) isHeldForFault(now host.Time) bool {
-	hold := firstHold
-	if l.isRepeated {
-		hold = repeatedHold
-	}
-	return l.faultAt != 0 && now-l.faultAt < hold
+// stallBudget is a leaky bucket of the long stalls that have degraded a step, on whichever replicas. A hold gives up
+// all strict receipts, which is no remedy for stalls that cost under 1/refillDivisor of them.
+type stallBudget struct {
+	// spent is at most stallAllowance.
+	spent     time.Duration
+	isStalled bool
 }
 
-// getLongHoldEnd returns the end of the last hold that is longer than firstHold, or 0.
-func (l *lateness) getLongHoldEnd() host.Time {
-	if l.isRepeated {
-		return max(l.faultAt+repeatedHold, l.flaps.last.heldUntil)
+// update takes whether the step is in a long stall, and reports whether that is a fault.
+func (b *stallBudget) update(elapsed time.Duration, isStalled bool) (isFault bool) {
+	switch {
+	case !isStalled:
+		b.spent = max(b.spent-elapsed/refillDivisor, 0)
+	case b.isStalled:
+		b.spent = min(b.spent+elapsed, stallAllowance)
+	default:
+		b.spent = min(b.spent+minLongStall, stallAllowance)
 	}
-	return l.flaps.last.heldUntil
+	b.isStalled = isStalled
+	return isStalled && b.spent == stallAllowance
 }

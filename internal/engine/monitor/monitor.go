@@ -1,5 +1,5 @@
 // Package monitor decides, on the write leader, which replicas each step of each scope does not wait for. It skips a
-// replica while it is late, and for a hold after a fault.
+// replica while it is late, and holds a step degraded after a fault.
 package monitor
 
 import (
@@ -25,7 +25,7 @@ const (
 	// revised only so often that they take as much time as that many.
 	MaxReportedScopes = 8
 	// FaultMemory is how long a stall or a fault influences the decisions.
-	FaultMemory = longStallMemory
+	FaultMemory = 2 * flapInterval
 )
 
 // Monitor is a pure state machine for one epoch.
@@ -85,19 +85,17 @@ func (m *Monitor) selectHeld() (nodes api.NodeSet) {
 }
 
 // GetHold returns the repeated holds of the catalog's scopes.
-func (m *Monitor) GetHold() (hold metadata.Hold) {
+func (m *Monitor) GetHold() (result metadata.Hold) {
 	for _, state := range m.scopes {
 		for i := 0; i < len(state.steps) && state.siblingCount == nil; i++ {
-			for node := range state.steps[i].held.All() {
-				if endsAt := state.steps[i].replicas[node].getLongHoldEnd(); m.updatedAt < endsAt {
-					hold.Nodes = hold.Nodes.With(node)
-					hold.EndsAt = max(hold.EndsAt, endsAt.Truncate(holdResolution))
-					hold.StepTimeout = max(hold.StepTimeout, state.definition.Steps[i].Timeout)
-				}
+			if own := &state.steps[i].hold; own.isActive(m.updatedAt) && own.duration > firstHold {
+				result.Nodes |= own.nodes
+				result.EndsAt = max(result.EndsAt, own.endsAt.Truncate(holdResolution))
+				result.StepTimeout = max(result.StepTimeout, state.definition.Steps[i].Timeout)
 			}
 		}
 	}
-	return hold
+	return result
 }
 
 // Track starts monitoring a scope. Update maintains the result.
@@ -105,10 +103,10 @@ func (m *Monitor) Track(name string, definition *scope.Scope) *ScopeState {
 	state := &ScopeState{name: name, definition: definition, steps: make([]stepState, len(definition.Steps)-1)}
 	for i := range state.steps {
 		state.steps[i].cause = api.NoNode
-		if hold := &m.Inherited; m.updatedAt < hold.EndsAt && definition.Steps[i].Timeout <= hold.StepTimeout {
-			for node := range hold.Nodes.All() {
-				state.steps[i].replicas[node].holdUntil(min(hold.EndsAt, m.updatedAt+flapWindow))
-			}
+		inherited, step := &m.Inherited, &definition.Steps[i]
+		if nodes := step.Rule.GetNodes(); m.updatedAt < inherited.EndsAt && step.Timeout <= inherited.StepTimeout &&
+			!step.Rule.IsMetBy(nodes&^inherited.Nodes) {
+			state.steps[i].hold = newInheritedHold(m.updatedAt, inherited.EndsAt, nodes&inherited.Nodes)
 		}
 	}
 	m.scopes = append(m.scopes, state)

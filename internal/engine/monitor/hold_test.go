@@ -1,0 +1,116 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tervola/quorate/internal/base/transitions"
+)
+
+func TestStallsOfOneReplicaCauseFewTransitionsAtEveryPeriod(t *testing.T) {
+	const second = time.Second
+	for _, periods := range [][]time.Duration{
+		{13500 * ms},
+		{15 * second},
+		{19 * second},
+		{24 * second},
+		{29 * second},
+		{31 * second},
+		{5 * second, 35 * second},
+		{14 * second, 26 * second, 17 * second},
+	} {
+		for _, stall := range []time.Duration{400 * ms, 2 * second} {
+			t.Run(fmt.Sprint(periods, stall), func(t *testing.T) {
+				t.Parallel()
+				tr := newHealthyTrace(t, strictText)
+				for count := 0; tr.elapsed < 4*time.Minute; count++ {
+					tr.advanceTime(periods[count%len(periods)], tr.pauseNodes(1<<faultyNode, stall))
+				}
+				tr.advanceTime(flapInterval, setFaultyLatency(0))
+				assert.Zero(t, tr.state.Step)
+				times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
+				// No rule can prevent the third degrade without a hold after two stalls that may be chance.
+				assert.LessOrEqual(t, transitions.CountPeakPerMinute(times), 5)
+				assert.LessOrEqual(t, transitions.CountPeakPerMinute(slices.Delete(times, 0, 4)), 4)
+			})
+		}
+	}
+}
+
+func TestTwoDistantStallsEarnOnlyTheFirstHold(t *testing.T) {
+	tr := newHealthyTrace(t, strictText)
+	for range 2 {
+		tr.advanceTime(15*time.Second, tr.pauseNodes(1<<faultyNode, 400*ms))
+		tr.advanceTime(50*time.Second, tr.pauseNodes(1<<faultyNode, 400*ms))
+	}
+	assert.Less(t, tr.degradedTime, 4*(400*ms+firstHold))
+}
+
+// See journal/bugs/f313-scope-flaps-under-loss.md.
+func TestTwoIsolatedPausesCostUnderTwoSeconds(t *testing.T) {
+	for _, interval := range []time.Duration{200 * ms, 500 * ms, time.Second, 2 * time.Second, 3 * time.Second, 10 * time.Second} {
+		tr := newHealthyTrace(t, strictText)
+		tr.advanceTime(interval, tr.pauseNodes(1<<faultyNode, 150*ms))
+		tr.advanceTime(20*time.Second, tr.pauseNodes(1<<faultyNode, 150*ms))
+		assert.Less(t, tr.degradedTime, 1500*ms, interval)
+	}
+}
+
+func TestRareShortStallsCauseNoHold(t *testing.T) {
+	tr := newHealthyTrace(t, strictText)
+	var stalledTime time.Duration
+	for tr.elapsed < 3*time.Minute {
+		stall := tr.drawDuration(120*ms, 210*ms)
+		stalledTime += stall
+		tr.advanceTime(10*time.Second, tr.pauseNodes(1<<tr.random.IntN(nodeCount), stall))
+	}
+	assert.Less(t, tr.degradedTime, stalledTime)
+}
+
+// See journal/bugs/f170-several-replicas-flap.md.
+func TestStallsOfSeveralReplicasInTurnCauseFewTransitions(t *testing.T) {
+	for stallingCount := 2; stallingCount < nodeCount; stallingCount++ {
+		for _, interval := range []time.Duration{1500 * ms, 6 * time.Second, 10 * time.Second} {
+			t.Run(fmt.Sprint(stallingCount, interval), func(t *testing.T) {
+				t.Parallel()
+				tr := newHealthyTrace(t, strictText)
+				for count := 0; tr.elapsed < 2*time.Minute; count++ {
+					tr.advanceTime(interval, tr.pauseNodes(1<<(1+count%stallingCount), 450*ms))
+				}
+				assert.LessOrEqual(t, len(tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()), 4)
+			})
+		}
+	}
+}
+
+func TestRetransmissionsOnAllLinksCauseFewTransitionsAndEvents(t *testing.T) {
+	for _, meanInterval := range []time.Duration{250 * ms, 500 * ms, time.Second} {
+		tr := newHealthyTrace(t, strictText)
+		tr.stallRandomNodes(2*time.Minute, meanInterval, func() time.Duration { return tr.drawDuration(200*ms, 250*ms) })
+		assert.LessOrEqual(t, len(tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()), 4, meanInterval)
+		assert.LessOrEqual(t, len(tr.events), 24, "a stall is no event; meanInterval=%v", meanInterval)
+		tr.advanceTime(repeatedHold+time.Second, setFaultyLatency(0))
+		assert.Zero(t, tr.state.Step, meanInterval)
+	}
+}
+
+func TestHoldGrowsWithRepeatedFaultsAndStartsAgain(t *testing.T) {
+	var h hold
+	for _, fault := range []struct{ sinceRestore, expected time.Duration }{
+		{time.Hour, firstHold},
+		{5 * time.Second, repeatedHold},
+		{29 * time.Second, flapInterval},
+		{time.Second, flapInterval},
+		{flapInterval, firstHold},
+		{20 * time.Second, firstHold},
+		{20 * time.Second, flapInterval},
+	} {
+		now := h.endsAt + fault.sinceRestore
+		h.recordFault(now, 1<<faultyNode)
+		assert.Equal(t, fault.expected, h.endsAt-now, fault)
+	}
+}
