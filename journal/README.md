@@ -11,7 +11,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 |---|---|
 | Why does Raft not carry the data? | [Two planes](two-planes.md) |
 | How does a failover know which writes may be missing? | [Lease and failover](lease-and-failover.md), [inherited writes](inherited-writes.md), [lost writes](lost-writes.md) |
-| When does a scope degrade? | [Degrade policy](degrade-policy.md) |
+| When does a scope degrade? | [Degrade policy](degrade-policy.md), [scope holds](scope-holds.md) |
 | What may a client conclude from an error? | [Request identity](request-identity.md), [final errors](final-errors.md) |
 | Why is every restarted node distrusted? | [Disk check](disk-check.md), [rollbacks](rollbacks.md) |
 | Why do reads and weak writes ask a majority? | [Reads without a trusted clock](clocks.md) |
@@ -57,6 +57,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Data plane structure](data-plane-structure.md) | One state machine without I/O |
 | **Monitor** | |
 | [Degrade policy](degrade-policy.md) | Policies compared on recorded traces; why a stall and a failure cannot both be handled best |
+| [Scope holds](scope-holds.md) | One hold for each step instead of four for each replica, and the strict receipts that it costs |
 | [Advice on a timeout](scope-advice.md) | Replaying the monitor under 52 timeouts; why nothing can be interpolated |
 | [History](history.md) | Samples and events that outlast leaders, without a quorum |
 | [Catch-up pacing](catch-up-pacing.md) | How fast a returning replica is fed |

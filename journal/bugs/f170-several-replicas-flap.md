@@ -11,6 +11,7 @@ The same case on real processes then gave 23 transitions in its 60 s. In a repla
 
 **Cost.** Stalls that do move at random pass that test at most once in 500, and can then earn a hold.
 
-**Still open.** Stalls that hit most replicas, such as three of four, or too few stalls for the test, cause two transitions each. In 2 minutes they cannot be told from the stalls of a healthy cluster on noisy machines, where a hold would take most of the strict receipts.
+**The rest.** Stalls that hit most replicas, such as three of four, or too few stalls for the test, still caused two transitions each: 100 in five minutes, for a stall of 0.45 s every 6 s.
+[One hold for each step](../scope-holds.md) replaced this fix and those of F71, and that case now has 3 transitions.
 
-**Tests.** `TestStallsOfTwoReplicasInTurnCauseFewTransitions`. The expected failure is `TestKnownBugF170StallsOfMostReplicasMakeAScopeFlap` (`internal/engine/monitor`).
+**Test.** `TestStallsOfSeveralReplicasInTurnCauseFewTransitions` (`internal/engine/monitor`).

@@ -2,6 +2,8 @@
 
 **Found by** a model-written test of slow links.
 
+[One hold for each step](../scope-holds.md) has since replaced the holds of each replica that this entry describes.
+
 ## Recurring stalls
 
 **How it showed.** A replica that was late for 0.3 s in every 2 s changed a scope 57 times a minute, counted from receipts.
