@@ -56,15 +56,23 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 	if len(s.orderCheck.queries) > 0 {
 		return deadline
 	}
+	if s.backlogWindowBytes == 0 {
+		g.startBacklog()
+	}
 	pacedUntil := g.getPacingDeadline(now)
-	// The calls of blocked sessions are no reason to send early.
-	if now < pacedUntil && (g.queues.unpipelinedBytes < pacingBytes || g.queues.blocked.Len() > 0) {
+	// The calls of blocked sessions and of the backlog are no reason to send early.
+	hasBacklog := g.queues.backlog.Len() > 0
+	if now < pacedUntil && (g.queues.unpipelinedBytes < pacingBytes || g.queues.blocked.Len() > 0 || hasBacklog) {
 		return pacedUntil
 	}
 	isHeldBack := func(call *Call) bool { return g.isHeldBack(call, now) }
-	for g.getWindowBytes() < min(s.windowBytes, g.options.WindowBytes) {
+	for g.getWindowBytes() < g.options.WindowBytes {
 		call := g.queues.popNext(g.fitsLargeWindow, isHeldBack, now)
-		if call == nil && s.pipeline.hasCapacity(g.queues.pipelined.Len()+g.queues.blocked.Len(), now) {
+		switch {
+		case call != nil:
+		case g.queues.backlog.Len() > 0:
+			call = g.popBacklog()
+		case s.pipeline.hasCapacity(g.queues.pipelined.Len()+g.queues.blocked.Len(), now):
 			call = g.queues.popPipelined(now)
 		}
 		if call == nil {

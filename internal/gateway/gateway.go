@@ -35,7 +35,7 @@
 //     earlier attempt can be sequenced after its resend.
 //   - It asks for the outcomes of the writes that a later command of their connection may have overtaken, and fails
 //     the calls that a resend would reorder (order.go).
-//   - It resends the others in their original order, with a small window at first if the backlog is long.
+//   - It resends the others in their original order. New calls of other sessions pass a long backlog (backlog.go).
 //
 // These invariants hold:
 //

@@ -9,10 +9,12 @@ import (
 // sendQueues holds the calls that wait to be sent. Small calls pass other sessions' large and pipelined ones, and
 // the sessions that have those are served round-robin.
 //
-// Each session's order is kept by two rules: a call follows its session's calls into their bulk queue,
-// and bulk queues are served only while the small queue is empty.
+// Each session's order is kept by two rules: a call follows its session's calls into the backlog or their bulk queue,
+// and small, backlog and the bulk queues are each served only while those before are empty.
 type sendQueues struct {
 	small deque.Deque[*Call]
+	// backlog holds the small calls that were waiting when the stream opened, as backlog.go explains.
+	backlog deque.Deque[*Call]
 	// bulk, congested and pipelined hold no empty queue. The queues in congested return to bulk once per tickInterval.
 	// pipelined holds those whose first call needs the pipeline window, so neither window blocks the other's calls.
 	bulk, congested, pipelined deque.Deque[*bulkQueue]
@@ -38,12 +40,21 @@ type bulkQueue struct {
 
 func (q *sendQueues) getCount() int { return q.count }
 
+// listSmallQueues returns the queues that all sessions share, in the order of each session's calls.
+func (q *sendQueues) listSmallQueues() [2]*deque.Deque[*Call] {
+	return [...]*deque.Deque[*Call]{&q.small, &q.backlog}
+}
+
 func (q *sendQueues) push(call *Call) {
 	q.countCall(call, 1)
 	call.updateByteLimit()
 	queue := q.bySession[call.Session]
 	if queue == nil && !call.isLarge() && !call.isPipelined && !call.isBlocked() {
-		q.small.PushBack(call)
+		if q.mustFollowBacklog(call) {
+			q.backlog.PushBack(call)
+		} else {
+			q.small.PushBack(call)
+		}
 		return
 	}
 	if queue == nil {
@@ -64,13 +75,13 @@ func (q *sendQueues) push(call *Call) {
 	queue.isRetired = false
 }
 
-// popNext removes the next call that needs no pipeline window, or returns nil.
+// popNext removes the next call that needs neither the pipeline's nor the backlog's window, or returns nil.
 // It skips the sessions whose large call isHeldBack.
 func (q *sendQueues) popNext(fitsLargeWindow, isHeldBack func(*Call) bool, now host.Time) *Call {
 	if q.small.Len() > 0 {
 		return q.popFrom(&q.small)
 	}
-	for q.bulk.Len() > 0 {
+	for q.backlog.Len() == 0 && q.bulk.Len() > 0 {
 		queue := q.bulk.Front()
 		call := queue.calls.Front()
 		if call.isBlocked() {
@@ -172,8 +183,10 @@ func (q *sendQueues) visitQueues(visit func(queue *bulkQueue)) {
 
 // removeExpired removes, from the front of each queue, the calls that have waited since cutoff.
 func (q *sendQueues) removeExpired(cutoff host.Time) (calls []*Call) {
-	for q.small.Len() > 0 && q.small.Front().queuedAt <= cutoff {
-		calls = append(calls, q.popFrom(&q.small))
+	for _, queue := range q.listSmallQueues() {
+		for queue.Len() > 0 && queue.Front().queuedAt <= cutoff {
+			calls = append(calls, q.popFrom(queue))
+		}
 	}
 	if cutoff-q.bulkCutoff < tickInterval {
 		return calls
@@ -189,7 +202,9 @@ func (q *sendQueues) removeExpired(cutoff host.Time) (calls []*Call) {
 
 // drainTo removes every call and appends it to calls, keeping each session's order.
 func (q *sendQueues) drainTo(calls []*Call) []*Call {
-	calls = q.drainQueueTo(calls, &q.small)
+	for _, queue := range q.listSmallQueues() {
+		calls = q.drainQueueTo(calls, queue)
+	}
 	q.visitQueues(func(queue *bulkQueue) { calls = q.drainQueueTo(calls, &queue.calls) })
 	return calls
 }
@@ -203,11 +218,13 @@ func (q *sendQueues) drainQueueTo(calls []*Call, queue *deque.Deque[*Call]) []*C
 
 // drainSessionTo is drainTo for the calls of one session.
 func (q *sendQueues) drainSessionTo(calls []*Call, session *Session) []*Call {
-	for range q.small.Len() {
-		if q.small.Front().Session == session {
-			calls = append(calls, q.popFrom(&q.small))
-		} else {
-			q.small.Rotate(1)
+	for _, queue := range q.listSmallQueues() {
+		for range queue.Len() {
+			if queue.Front().Session == session {
+				calls = append(calls, q.popFrom(queue))
+			} else {
+				queue.Rotate(1)
+			}
 		}
 	}
 	if drained := q.bySession[session]; drained != nil {

@@ -16,11 +16,6 @@ import (
 const (
 	probeInterval = 50 * time.Millisecond
 	reopenBackoff = 4 * time.Millisecond
-	// A stream that reopens with slowStartCallCount calls waiting starts with a window of slowStartBytes. Each sequenced
-	// byte adds slowStartGain bytes. The leader would otherwise answer nothing until it had sequenced every backlog.
-	slowStartCallCount = 256
-	slowStartBytes     = 64 << 10
-	slowStartGain      = 3
 	// After suspectTimeout without a reply only probes are sent, so later calls can still be REFUSED.
 	suspectTimeout = 250 * time.Millisecond
 )
@@ -48,8 +43,8 @@ type stream struct {
 	// unsettled holds the non-empty batches above ReplyBatch.Settled.
 	unsettled deque.Deque[tagRange]
 	waiting   waitingCalls
-	// windowBytes limits unsequencedBytes. It is below Options.WindowBytes only during the slow start.
-	windowBytes   int
+	// backlogWindowBytes limits unsequencedBytes for the calls of the backlog. It is 0 until startBacklog.
+	backlogWindowBytes int
 	orderCheck    orderCheck
 	epochCheck    epochCheck
 	delayed       delayedReceipts
@@ -109,10 +104,6 @@ func (g *Gateway) maintainStream(now host.Time, interval time.Duration) {
 		}
 		g.lastStreamNumber++
 		*s = stream{id: forward.StreamID{Run: g.view.Run, Number: g.lastStreamNumber}, inFlight: map[uint64]*Call{}}
-		s.windowBytes = g.options.WindowBytes
-		if g.lastStreamNumber > 1 && g.queues.getCount() >= slowStartCallCount {
-			s.windowBytes = slowStartBytes
-		}
 	}
 	s.probedAt = now
 	g.sendBatch(now)
@@ -233,7 +224,9 @@ func (g *Gateway) releaseSequenced(batch *forward.ReplyBatch, now host.Time) {
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
 		sequenced := s.unsequenced.PopFront()
 		s.unsequencedBytes -= sequenced.size
-		s.windowBytes = min(s.windowBytes+slowStartGain*sequenced.size, g.options.WindowBytes)
+		if g.queues.backlog.Len() > 0 {
+			s.backlogWindowBytes += sequenced.size / backlogGrowthDivisor
+		}
 		s.pipeline.releaseBatch(&sequenced, now)
 		if len(started) > 0 && started[0].Sequence == sequenced.sequence {
 			g.startWaiting(&sequenced, started[0], now)
