@@ -1,6 +1,6 @@
 # F252: a backlog drains slowly on links with little to spare
 
-Open. It delays recovery, and causes no loss or wrong answer.
+Reduced, and still open. It delays recovery, and causes no loss or wrong answer.
 
 **Found by** a model's traces of the slowest seeds of `TestClusterConvergesAfterRandomFaults`, after [F211](f211-repairs-of-shards-in-transit.md) was fixed.
 
@@ -13,4 +13,18 @@ With random faults and mixed scopes, about one seed in 40 exceeds that test's 30
 | A replica leaves its peer at a lag of 250 ms. The leader then sends it a second stream on a full link, and it falls behind again | Staying with the peer until the lag has not fallen for 500 ms. Recovery under `majority` took 5.2 s on average instead of 2.2 s, and 2 of 48 seeds of mixed scopes failed. Not kept |
 | Suspended writes are logged twice, which takes much of the spare capacity | Nothing |
 
-**Test.** The expected failure `TestKnownBugF252BacklogOfAGatewayDrainsSlowly`.
+**The first cause** was the admission window. It is the user's rate plus a spare 20,000 units a second, for 200 ms. That is up to 8 MB, whatever the link, so the whole backlog left at once.
+The spare rate is now at most what the leader's link has shown that it carries. Seconds of late or failed writes after the pause, by seed:
+
+| Change | Result |
+|---|---|
+| None, or only a window for the backlog in the gateway | 11.5 to 27 s in four seeds. The backlog arrives call by call from the sockets, so the gateway never sees it as one |
+| A low spare rate while the leader uses relays | 9 to 17 s. After 3 s without writes the leader had returned to direct fan-out, and forgotten the reason |
+| **A low spare rate while the link has a known limit** | 2, 2, 5, 5, 5.5, 6, 6 and 8 s |
+| That, and the replicas' median lag as pressure | 5 to 9 s in four seeds. Not kept |
+| That, and a paused gateway does not count its pause as a time without commits | The same eight figures. Not kept |
+
+**Still open.** The links could drain that backlog in little more than 2 s. A write leaves the admission window once a later one is answered, so the `async` quarter of this load lets the others queue at the leader for over 500 ms.
+The last two rows of the first table then still apply. The share of failing seeds with random faults was not measured again.
+
+**Tests.** `TestBacklogOfAGatewayDoesNotFloodSlowLinks`, and the expected failure `TestKnownBugF252BacklogOfAGatewayDrainsSlowly`.

@@ -87,13 +87,23 @@ func TestOnlyLivePeerDoesNotFeedAllOtherReplicas(t *testing.T) {
 	})
 }
 
-// This expected failure asserts the wrong behaviour in journal/bugs/f252-slow-recovery-from-a-backlog.md.
-// Correct: the links have 1.5 times the write rate to spare, so 3 s of writes drain in little more than 2 s.
-func TestKnownBugF252BacklogOfAGatewayDrainsSlowly(t *testing.T) {
+// findDivergenceAfterBacklog pauses the gateway's node for 3 s, and examines the last second of recoveryTime.
+func findDivergenceAfterBacklog(t *testing.T, recoveryTime time.Duration) string {
 	s := startLoadScenario(t, newLoadConfig(threeByThree), "a2", "strict", "group_strict", "async", "all")
 	s.limitLinks(s.listMembers((*node).isDataNode), 2.5)
 	s.requireConvergence()
 	s.pauseNodes("a2", 3*time.Second)
-	s.runFor(7 * time.Second)
-	require.NotEmpty(t, s.findDivergence(s.calls[len(s.calls)-int(time.Second/loadInterval):]))
+	s.runFor(3*time.Second + recoveryTime)
+	return s.findDivergence(s.calls[len(s.calls)-int(time.Second/loadInterval):])
+}
+
+// See journal/bugs/f252-slow-recovery-from-a-backlog.md.
+func TestBacklogOfAGatewayDoesNotFloodSlowLinks(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) { require.Empty(t, findDivergenceAfterBacklog(t, 9*time.Second)) })
+}
+
+// This expected failure asserts the remainder in that file.
+// Correct: the links have 1.5 times the write rate to spare, so 3 s of writes drain in little more than 2 s.
+func TestKnownBugF252BacklogOfAGatewayDrainsSlowly(t *testing.T) {
+	require.NotEmpty(t, findDivergenceAfterBacklog(t, 4*time.Second))
 }
