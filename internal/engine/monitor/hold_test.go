@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tervola/quorate/internal/base/transitions"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 )
 
 func TestStallsOfOneReplicaCauseFewTransitionsAtEveryPeriod(t *testing.T) {
@@ -113,4 +114,18 @@ func TestHoldGrowsWithRepeatedFaultsAndStartsAgain(t *testing.T) {
 		h.recordFault(now, 1<<faultyNode)
 		assert.Equal(t, fault.expected, h.endsAt-now, fault)
 	}
+}
+
+// The trace has 1% packet loss on nine nodes from its fourth second. See journal/bugs/f313-scope-flaps-under-loss.md.
+func TestRecordedPacketLossCausesFewTransitions(t *testing.T) {
+	recorded := loadRecording(t, "testdata/faults/packet-loss-1500.trace.gz")
+	for start := time.Duration(0); start < 30*time.Second; start += 4 * time.Second {
+		rest := recorded
+		rest.observations = slices.DeleteFunc(slices.Clone(recorded.observations),
+			func(observation replicastate.Observation) bool { return observation.Time < start })
+		result := rest.replay(t, PolicyPredictive)
+		t.Log(start, result)
+		assert.LessOrEqual(t, len(result.listTransitions()), 4, start)
+	}
+	assert.Greater(t, len(recorded.replay(t, PolicyTimeoutOnly).listTransitions()), 20)
 }
