@@ -57,7 +57,6 @@ func (l *leader) advanceCredits(now host.Time) {
 	}
 	if l.issuer.IsDue(now) {
 		l.compareStorePressures(now)
-		l.issuer.LinkBytesPerSecond = l.engine.sender.EstimateSpareLinkRate()
 		l.issuer.IssueCredits(now, l.measureDebt(), l.visitRecipients)
 	}
 }

@@ -14,15 +14,17 @@ With random faults and mixed scopes, about one seed in 40 exceeds that test's 30
 | Suspended writes are logged twice, which takes much of the spare capacity | Nothing |
 
 **The first cause** was the admission window. It is the user's rate plus a spare 20,000 units a second, for 200 ms. That is up to 8 MB, whatever the link, so the whole backlog left at once.
-The spare rate is now at most what the leader's link has shown that it carries. Seconds of late or failed writes after the pause, by seed:
+After a pause or a stall, a gateway now restarts the spare rate at half of its user's rate, and doubles it each second. Seconds of late or failed writes after the pause, by seed:
 
 | Change | Result |
 |---|---|
 | None, or only a window for the backlog in the gateway | 11.5 to 27 s in four seeds. The backlog arrives call by call from the sockets, so the gateway never sees it as one |
 | A low spare rate while the leader uses relays | 9 to 17 s. After 3 s without writes the leader had returned to direct fan-out, and forgotten the reason |
-| **A low spare rate while the link has a known limit** | 2, 2, 5, 5, 5.5, 6, 6 and 8 s |
+| A low spare rate while the link has a known limit | 2 to 8 s in eight seeds. But it also kept the lag of a saturated leader under 1 s, so that leader was never replaced, and four simulator tests failed. The commit "Bound the admission's spare rate by the leader's link" has it |
 | That, and the replicas' median lag as pressure | 5 to 9 s in four seeds. Not kept |
-| That, and a paused gateway does not count its pause as a time without commits | The same eight figures. Not kept |
+| **The gateway restarts its spare rate** | 1.5, 2, 3, 4.5, 5.5, 5.5, 5.5 and 6 s |
+
+**Cost.** For some seconds after a leader change, the window of a user with a low rate grows only with that rate, so a sudden burst can wait about 100 ms longer.
 
 **Still open.** The links could drain that backlog in little more than 2 s. A write leaves the admission window once a later one is answered, so the `async` quarter of this load lets the others queue at the leader for over 500 ms.
 The last two rows of the first table then still apply. The share of failing seeds with random faults was not measured again.

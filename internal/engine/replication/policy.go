@@ -237,16 +237,6 @@ func (s *Sender) IsLinkScarce() bool {
 	return s.fanOut.getRoute() != FanOutDirect || s.fanOut.policy.queueDelay > s.fanOut.policy.overloadDelay
 }
 
-// EstimateSpareLinkRate returns by how many bytes per second the log's rate may grow at once, or 0 if the leader's link
-// has shown no limit. A limit outlasts a time without writes, which a backlog may follow. Only a leader may call it.
-func (s *Sender) EstimateSpareLinkRate() float64 {
-	p := &s.fanOut.policy
-	if p.limitRates[levelDirect] == 0 {
-		return 0
-	}
-	return max(p.limitRates[levelDirect], p.rate/2)
-}
-
 // selectRelayed returns the subscribers that are not to be fed directly.
 func (f *fanOut) selectRelayed() api.NodeSet {
 	nodes := f.subscribed & f.links.nodes

@@ -31,6 +31,8 @@ const (
 	// sampleInterval is the time between two estimates of a user's service rate, and rateWeight that of the newest.
 	sampleInterval = 100 * time.Millisecond
 	rateWeight     = 0.25
+	// After a stall or a pause, the spare rate restarts at half of the user's rate, and doubles in ten samples.
+	spareGrowthFactor = 1.07
 	// minWindow lets a window grow from nothing.
 	minWindow = 16
 	// Whatever the window, memory requires a pause from these backlogs on.
@@ -81,6 +83,8 @@ type Controller struct {
 	// wasStalled says that Upstream.IsStalled was set since sampledAt.
 	wasStalled bool
 	sampledAt  host.Time
+	// isBusy says that the last Advance has asked for the next sample, so a late one means that the process was paused.
+	isBusy bool
 	// progressAt is the last Advance after a successful write, without a pending one, or without a leader. hasProgress
 	// says that such a write has been answered since.
 	progressAt  host.Time
@@ -130,7 +134,8 @@ func (c *Controller) Advance(now host.Time, upstream Upstream) (deadline host.Ti
 	for c.submitted.count > upstream.QueuedCount && c.submitted.first.number <= c.frontier {
 		c.submitted.first.Retire()
 	}
-	if c.GetBacklog() == 0 && !c.IsCongested() {
+	c.isBusy = c.GetBacklog() != 0 || c.IsCongested()
+	if !c.isBusy {
 		return math.MaxInt64
 	}
 	return c.sampledAt + sampleInterval

@@ -106,9 +106,6 @@ func (r *Recipient) TakeCredits() *Credits {
 type Issuer struct {
 	// SpareRate is divided equally between the active users, and each user's part between that user's streams.
 	SpareRate uint64
-	// LinkBytesPerSecond, unless it is 0, bounds SpareRate. A window of DefaultSpareRate holds up to 8 MB, which take a slow
-	// link so long that scopes time out and replicas leave the live stream. See journal/bugs/f252-slow-recovery-from-a-backlog.md.
-	LinkBytesPerSecond float64
 
 	issueAt host.Time
 	// minLoopDelay is the lowest since the last computation, so a queue that empties is no pressure.
@@ -155,15 +152,11 @@ func (i *Issuer) IssueCredits(now host.Time, debt float64, recipients iter.Seq[*
 		}
 	}
 	userCount := uint64(len(streamCounts))
-	spareRate := i.SpareRate
-	if i.LinkBytesPerSecond != 0 {
-		spareRate = min(spareRate, uint64(i.LinkBytesPerSecond/bytesPerCost))
-	}
 	for r := range recipients {
-		r.unsent = &Credits{ServiceTime: serviceTime, NewUserRate: spareRate / (userCount + 1)}
+		r.unsent = &Credits{ServiceTime: serviceTime, NewUserRate: i.SpareRate / (userCount + 1)}
 		r.unsent.BatchInterval = time.Duration(i.pacingShare * float64(r.computeBatchInterval(busyCounts)))
 		for _, u := range r.users {
-			r.unsent.Users = append(r.unsent.Users, UserCredit{u.name, spareRate / userCount / streamCounts[u.name]})
+			r.unsent.Users = append(r.unsent.Users, UserCredit{u.name, i.SpareRate / userCount / streamCounts[u.name]})
 		}
 	}
 }

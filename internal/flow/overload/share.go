@@ -26,9 +26,11 @@ type Share struct {
 	servedCost  int64
 	// rate is the cost that is served per second, in the samples in which any is. lastRate covers only the last one.
 	rate, lastRate float64
-	shedder        shedder
-	isShedding     atomic.Bool
-	timeouts       timeoutEstimate
+	// spareLimit, unless it is 0, bounds the spare rate of the Credits.
+	spareLimit float64
+	shedder    shedder
+	isShedding atomic.Bool
+	timeouts   timeoutEstimate
 	// ageLimit is the time.Duration of timeouts at the last sample.
 	ageLimit atomic.Int64
 	// isInputLate says that the last open loop of this sample that has waited to be read did so for longDelay. It applies
@@ -73,7 +75,11 @@ func (c *Controller) GetShare(user string) *Share {
 
 func (s *Share) updateWindow(upstream *Upstream) {
 	credits := cmp.Or(upstream.Credits, initialCredits)
-	credit := (s.getRecentRate() + float64(credits.getSpareRate(s.user))) * credits.ServiceTime.Seconds()
+	spareRate := float64(credits.getSpareRate(s.user))
+	if s.spareLimit >= spareRate {
+		s.spareLimit = 0
+	}
+	credit := (s.getRecentRate() + cmp.Or(s.spareLimit, spareRate)) * credits.ServiceTime.Seconds()
 	// A queue on the way to the leader raises the round trip too, so its part is bounded.
 	inTransit := s.rate * min(upstream.RoundTrip, longDelay).Seconds()
 	s.window.Store(int64(credit*cmp.Or(s.shedder.windowScale, 1)+inTransit) + minWindow)
@@ -91,6 +97,12 @@ func (s *Share) getLongBacklog() int64 {
 
 func (s *Share) takeSample(now host.Time) {
 	c := s.controller
+	// The spare rate alone allows up to 8 MB in flight. A backlog that left at once would take a slow link so long that
+	// scopes time out and replicas leave the live stream. See journal/bugs/f252-slow-recovery-from-a-backlog.md.
+	s.spareLimit *= spareGrowthFactor
+	if c.wasStalled || (c.isBusy && now-c.sampledAt > longDelay) {
+		s.spareLimit = s.rate / 2
+	}
 	rate := float64(s.servedCost) / (now - c.sampledAt).Seconds()
 	if rate > 0 {
 		s.rate += rateWeight * (rate - s.rate)

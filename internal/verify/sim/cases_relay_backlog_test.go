@@ -99,7 +99,7 @@ func findDivergenceAfterBacklog(t *testing.T, recoveryTime time.Duration) string
 
 // See journal/bugs/f252-slow-recovery-from-a-backlog.md.
 func TestBacklogOfAGatewayDoesNotFloodSlowLinks(t *testing.T) {
-	forEachSeed(t, func(t *testing.T) { require.Empty(t, findDivergenceAfterBacklog(t, 9*time.Second)) })
+	forEachSeed(t, func(t *testing.T) { require.Empty(t, findDivergenceAfterBacklog(t, 7*time.Second)) })
 }
 
 // This expected failure asserts the remainder in that file.
