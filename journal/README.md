@@ -42,6 +42,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Scope implication](scope-implication.md) | How to decide that one rule implies another |
 | [Lost writes](lost-writes.md) | Listing them from the gateways, proving the list complete, and resubmitting them |
 | [Gateway resends](gateway-resends.md) | What may be resent after a failover, in which order, and on a fenced table |
+| [A failover's backlog](failover-backlog.md) | Why a read and then a write waited twice, and which calls may pass the backlog |
 | [Request identity](request-identity.md) | User, ID and fingerprint; conflicts and cancellations as log entries |
 | [Final errors](final-errors.md) | Why `REFUSED` and `ABORTED` cancel their ID, who cancels, and when nothing is logged |
 | [A stalled leader](stalled-leader.md) | Replacing a leader that holds its lease but cannot commit |

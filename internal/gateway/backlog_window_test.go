@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,7 @@ func TestNewCallsPassTheBacklogOfOtherSessions(t *testing.T) {
 	}
 	expected := getKeys(f.receiveRequests())
 	f.setLeader(2)
+	f.submitRequest(&sessions[0], newPut("second", 1))
 	resent := f.receiveRequests()
 	f.answerRequests(resent[:1], nil)
 
@@ -55,7 +57,7 @@ func TestNewCallsPassTheBacklogOfOtherSessions(t *testing.T) {
 		f.host.Time += tickInterval
 		resent = append(resent, f.receiveRequests()...)
 	}
-	require.Equal(t, append(expected, "small", "large"), getKeys(resent))
+	require.Equal(t, append(slices.Insert(expected, 1, "second"), "small", "large"), getKeys(resent))
 }
 
 func TestBacklogSurvivesASecondFailoverAndExpires(t *testing.T) {
@@ -76,4 +78,21 @@ func TestBacklogSurvivesASecondFailoverAndExpires(t *testing.T) {
 	for _, call := range calls {
 		f.requireCode(call, api.CodeUnknown)
 	}
+}
+
+func TestLocalReadDoesNotWaitForTheBacklog(t *testing.T) {
+	f := newFixture(t, Config{ReadLocal: func(request *api.Request, done func(api.Response, bool)) {
+		done(api.Response{Kind: request.Kind}, true)
+	}})
+	f.receiveRequests()
+	session := new(Session)
+	for i := range 1000 {
+		f.submitRequest(session, newPut(fmt.Sprint(i), 1000))
+	}
+	f.setLeader(2)
+	f.receiveRequests()
+	require.NotZero(t, session.backlogCount)
+	read := newGet("k")
+	read.Consistency = api.Stale
+	f.requireSuccess(f.submitRequest(session, read))
 }

@@ -117,6 +117,8 @@ type Session struct {
 	number uint64
 	// unknownStreamNumber is the first stream whose confirmation rules out the attempts of a failed call.
 	unknownStreamNumber uint64
+	// backlogCount counts the calls in sendQueues.backlog.
+	backlogCount int
 	// memoryBytes and cost are the sums of getMemoryBytes and getCost of the incomplete calls.
 	memoryBytes, cost int
 	wait              sessionWait

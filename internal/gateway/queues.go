@@ -10,7 +10,7 @@ import (
 // the sessions that have those are served round-robin.
 //
 // Each session's order is kept by two rules: a call follows its session's calls into the backlog or their bulk queue,
-// and small, backlog and the bulk queues are each served only while those before are empty.
+// and bulk queues are served only while small and backlog are empty. No session has calls in both of those.
 type sendQueues struct {
 	small deque.Deque[*Call]
 	// backlog holds the small calls that were waiting when the stream opened, as backlog.go explains.
@@ -40,9 +40,9 @@ type bulkQueue struct {
 
 func (q *sendQueues) getCount() int { return q.count }
 
-// listSmallQueues returns the queues that all sessions share, in the order of each session's calls.
+// listSmallQueues returns the queues that all sessions share.
 func (q *sendQueues) listSmallQueues() [2]*deque.Deque[*Call] {
-	return [...]*deque.Deque[*Call]{&q.small, &q.backlog}
+	return [...]*deque.Deque[*Call]{&q.backlog, &q.small}
 }
 
 func (q *sendQueues) push(call *Call) {
@@ -50,8 +50,9 @@ func (q *sendQueues) push(call *Call) {
 	call.updateByteLimit()
 	queue := q.bySession[call.Session]
 	if queue == nil && !call.isLarge() && !call.isPipelined && !call.isBlocked() {
-		if q.mustFollowBacklog(call) {
-			q.backlog.PushBack(call)
+		// The queues of the local reads share the sessions, and have no backlog.
+		if q.backlog.Len() > 0 && call.Session != nil && call.Session.backlogCount > 0 {
+			q.pushBacklog(call)
 		} else {
 			q.small.PushBack(call)
 		}
@@ -237,6 +238,9 @@ func (q *sendQueues) drainSessionTo(calls []*Call, session *Session) []*Call {
 func (q *sendQueues) popFrom(queue *deque.Deque[*Call]) *Call {
 	call := queue.PopFront()
 	q.countCall(call, -1)
+	if queue == &q.backlog && call.Session != nil {
+		call.Session.backlogCount--
+	}
 	return call
 }
 

@@ -45,10 +45,10 @@ type stream struct {
 	waiting   waitingCalls
 	// backlogWindowBytes limits unsequencedBytes for the calls of the backlog. It is 0 until startBacklog.
 	backlogWindowBytes int
-	orderCheck    orderCheck
-	epochCheck    epochCheck
-	delayed       delayedReceipts
-	deferralCount uint64 // As in forward.RequestBatch.
+	orderCheck         orderCheck
+	epochCheck         epochCheck
+	delayed            delayedReceipts
+	deferralCount      uint64 // As in forward.RequestBatch.
 	// hasServedInteractive says that this gateway has answered a client without a pipeline since its last batch.
 	// hasInteractiveClients, from the last reply, says that some gateway recently has.
 	hasServedInteractive, hasInteractiveClients bool
