@@ -134,13 +134,17 @@ func killAllNodes(s *script) {
 	s.injectFault("kill", s.listMembers())
 }
 
-// restartAllButTwo requires the cluster to resume without two data nodes, of which the leader is one in half of the
-// runs.
+// restartAllButTwo requires the cluster to resume without the witness and one data node, which is the leader in half of
+// the runs. That is the most that the rollback limit allows. A second data node returns late, so the election waits for it.
 func restartAllButTwo(s *script) {
-	absent := drawElement(s.random, s.drawReplicas()[:2], append(s.getLeader(), s.drawReplicas()[0]))
+	replicas := s.drawReplicas()
+	late, witnesses := replicas[:1:1], removeNames(s.listMembers(), append(s.getLeader(), replicas...))
+	absent := append(witnesses, drawElement(s.random, replicas[1], s.leader))
 	killAllNodes(s)
 	s.injectFault("heal", nil)
-	s.injectFault("start", removeNames(s.listMembers(), absent))
+	s.injectFault("start", removeNames(s.listMembers(), append(late, absent...)))
+	s.holdFault()
+	s.injectFault("start", late)
 	s.waitForStatus(func(status *client.Status) error {
 		if status.Leader == "" {
 			return fmt.Errorf("no leader without %q: %q", absent, status.Warnings)
