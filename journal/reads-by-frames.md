@@ -24,3 +24,17 @@ So it saves about 3 µs on the leader. No change of latency shows.
 
 **Tests.** Two tests had withheld every confirmation by blocking only the queries. `TestReadWaitsForAConfirmationOfTheEpoch` now stalls the replicas' disks too, and releases the read in each way.
 `TestOnlyTheSessionOfAWriteUnderATableGrantWaitsForItsRound` shows by the log's order that the other sessions have not waited.
+
+## Concurrent reads without writes
+
+A leader is busy only by its waiting writes, so on a fast network nearly every read had a query of its own (F316). A round now starts at least `batch_interval` after the last one, if a request arrived while that one was unanswered.
+The table has the leader's messages for each request in the simulator, with a round trip of about 0.2 ms.
+
+| Data nodes; requests/s | Write | Read, before | Read, now |
+|---|---|---|---|
+| 9; 3,000 | 15 | 15 | 12 |
+| 9; 10,000 | 6.0 | 8.9 | 4.4 |
+| 30; 3,000 | 87 | 51 | 42 |
+| 30; 10,000 | 14 | 30 | 14.5 |
+
+Those reads take 0.10 to 0.17 ms longer, and one client's consecutive reads do not. Asking only the fastest majority would save a third at every rate, but waits for a retry whenever one of them stalls; it was not built.
