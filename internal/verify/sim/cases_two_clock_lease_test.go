@@ -33,7 +33,7 @@ func (s *scenario) requireNoOutdatedAnswer() {
 	amendment.Version = api.Position{Epoch: 2, Index: 1}
 	require.True(s.t, leader.process.holdsLease())
 	var calls []*call
-	for ; leader.process.holdsLease(); s.runFor(20 * time.Millisecond) {
+	for ; s.failure == nil && leader.process.holdsLease(); s.runFor(20 * time.Millisecond) {
 		calls = append(calls, s.startCall("a1", newGet("bookings", "k")), s.startCall("a1", newWrite("async", amendment)))
 	}
 	s.requireNoAnswer(calls...)
