@@ -29,6 +29,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Leader placement](leader-placement.md) | How a slow leader finds a better one, why a heartbeat does not show a lack of CPU, and how floors rank the leaders |
 | [A default read in one round trip](parallel-reads.md) | Gateways can confirm the epoch themselves; why that is off by default |
 | [Reads without a trusted clock](clocks.md) | A majority confirms reads; why no local `STALE` read is safe; what a deposed leader can still acknowledge |
+| [A lease by two clocks](two-clock-lease.md) | How `trust_clocks` tolerates one wrong clock; timeouts and leases below a round trip |
 | [Cluster time and expiry](cluster-time.md) | The middle wall clocks bound the time; a delete ignores versions and scopes |
 | [Disk check](disk-check.md) | Peers remember each disk's progress, since an old image looks valid by itself |
 | [Inherited writes](inherited-writes.md) | Commit decisions, so that a successor aborts what met no floor |
