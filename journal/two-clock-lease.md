@@ -27,13 +27,22 @@ A member has no reading before cluster version 5. So during an upgrade `trust_cl
 
 ## Measurements
 
-Nine nodes and a witness on four cores of a shared machine with a load of 135, 30 ms between groups, and one client on the leader. Each cell is the fastest and the median of 250 requests, in ms.
+Nine nodes and a witness, 30 ms between groups, and one client on the leader, in ms. The real processes had four cores of a shared machine with a load of 70 to 135, so their medians mostly show the wait for a core. No quiet machine was used.
 
-MEASUREMENTS
+| | `group_strict`, default | `group_strict`, `trust_clocks` | `GET`, default | `GET`, `trust_clocks` |
+|---|---|---|---|---|
+| Simulator, median | 31.2 | 2.05 | 30.5 | 0.47 |
+| Real processes, the fastest request of each run | 33, 34 | 2.0, 3.5, 3.0, 3.6, 2.3 | 32, 33 | 0.7, 1.0, 0.9, 0.9, 0.7 |
+| The same runs' medians | 44, 43 | 6.9, 25, 19, 17, 15 | 49, 39 | 1.5, 5.5, 5.8, 6.1, 3.6 |
+
+In the simulator the medians with `trust_clocks` are the same at 80, 120 and 180 ms. An idle leader's last reading of a member is a heartbeat interval older than the heartbeat, so at 120 ms, 8 of 100 isolated requests waited for the majority.
 
 With the released 0.4.0, six nodes and `trust_clocks`: a `group_strict` write took 36 ms under an upgraded leader, in a mixed cluster and an upgraded one, and 3.5 ms after `upgrade finalize`. No node counted a malformed message.
 
-SEEDS
+4,000 seeds from 700,000,000 on ran with the new lease, and about 1,450 of them had the setting. One failed, without the setting: [F535](bugs/f535-waiting-holder-blocks-the-copy.md). Each of the lease's conditions has a mutation that a directed test detects.
+
+Three tests had relied on a leader that confirms alone. `createFencedImage` now keeps the witness running, `TestWeakScopeTakesNoGrantIfTheMirrorIsDistant` has it near the leader, and `TestDeposedLeaderWithStoppedClocksCommitsNoOutdatedCheck` stops two clocks.
+`TestTrustedClocksSaveTheRoundTrip` required reads of an isolated leader, which were the bug. `TestTrustedClocksAvoidTheRoundTripBetweenGroups` replaces it.
 
 ## A timeout below the round trip
 
