@@ -4,7 +4,7 @@ import "github.com/tervola/quorate/internal/api"
 
 // A node's memory has no fixed bound for the IDs of the last minutes' writes, and none for the overhead of queued requests.
 // Both shrink once writes are refused. So the leader refuses them while it or a majority is short of memory. A replica in
-// the minority must not stop the cluster: it stops applying instead, and still confirms the log.
+// the minority must not stop the cluster: it stops applying instead, and still confirms the log. Its IDs expire meanwhile.
 // See journal/memory-budget.md.
 
 // These are overload errors, because any other refusal logs a cancellation of the write's ID, which takes memory too.

@@ -60,7 +60,7 @@ type Intent struct {
 	Entry *logentry.Entry
 }
 
-// Store is a node's applied state. Apply, Spill and DropSpill are serialized by the caller. Every other
+// Store is a node's applied state. Apply, PreviewFrames, Spill and DropSpill are serialized by the caller. Every other
 // method may run concurrently with them, and sees each entry entirely or not at all. After a crash the
 // store holds a prefix of the applied frames that includes GetFlushedIndex.
 type Store interface {
@@ -76,6 +76,9 @@ type Store interface {
 	// Apply applies whole frames that continue from GetApplied. Entries whose index is in aborted
 	// (ascending) change no key and are remembered as aborted.
 	Apply(frames []logentry.Frame, aborted []uint64) error
+	// PreviewFrames takes committed frames that continue from GetApplied or from its last result, whichever is later, and
+	// returns their end. It applies none, but forgets the request IDs that applying them would. It ignores other frames.
+	PreviewFrames(frames []logentry.Frame) (previewedIndex uint64, err error)
 	// GetFlushedIndex returns the applied index that survives a crash. It is called about once a second.
 	GetFlushedIndex() (uint64, error)
 	// GetPressure rises from 0 to 1 with the backlog of flushes and compactions. It is below 0.5 while they keep up. At 1,

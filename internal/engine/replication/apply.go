@@ -21,19 +21,27 @@ type applier struct {
 	running  bool
 	diskFull bool
 	startAt  host.Time
-	// exhaustedIndex is a commit index at or below which no whole frame remains to be applied.
-	exhaustedIndex uint64
+	// exhausted is the last range in which no whole frame was found.
+	exhausted indexRange
+	// previewedIndex is the last result of storage.Store.PreviewFrames.
+	previewedIndex uint64
 }
 
-// advanceApply applies the whole frames at or below CommitIndex.
+type indexRange struct{ first, last uint64 }
+
+// advanceApply applies the whole frames at or below CommitIndex. While IsApplyPaused, the store only previews them, which
+// frees the memory of the request IDs that they outdate. Nothing else would end the pause.
 func (l *Log) advanceApply(now host.Time) (deadline host.Time) {
 	deadline = now + streamingHeartbeatInterval
 	if l.rebuilding || l.IsDiskFull() {
 		deadline = now + heartbeatInterval
 	}
-	firstIndex, commitIndex := l.Applied.Index+1, l.CommitIndex
-	if l.applier.running || l.rebuilding || l.IsApplyPaused || commitIndex < firstIndex ||
-		commitIndex == l.applier.exhaustedIndex {
+	firstIndex, commitIndex, isPreview := l.Applied.Index+1, l.CommitIndex, l.IsApplyPaused
+	if isPreview {
+		firstIndex = max(firstIndex, l.applier.previewedIndex+1)
+	}
+	pending := indexRange{firstIndex, commitIndex}
+	if l.applier.running || l.rebuilding || commitIndex < firstIndex || pending == l.applier.exhausted {
 		return deadline
 	}
 	if now < l.applier.startAt {
@@ -43,28 +51,34 @@ func (l *Log) advanceApply(now host.Time) (deadline host.Time) {
 	if l.tail.startsAtOrBefore(firstIndex) {
 		frames = l.tail.read(firstIndex, commitIndex, maxApplyBytes)
 		if len(frames) == 0 {
-			l.applier.exhaustedIndex = commitIndex
+			l.applier.exhausted = pending
 			return deadline
 		}
 	}
-	interval := min(time.Duration(commitIndex-l.Applied.Index)*applyIntervalPerEntry, maxApplyInterval)
+	interval := min(time.Duration(commitIndex-firstIndex+1)*applyIntervalPerEntry, maxApplyInterval)
 	l.applier.running = true
 	l.applier.startAt = now + max(interval, l.options.ApplyInterval)
 	aborts := slices.Clone(l.aborts)
+	var previewedIndex uint64
 	var err error
 	l.host.Run(host.QueueApply, func() {
 		if frames == nil {
 			frames, err = l.disk.Read(firstIndex, maxApplyBytes)
 			frames = slices.DeleteFunc(frames, func(frame logentry.Frame) bool { return frame.LastIndex > commitIndex })
 		}
-		if err == nil && len(frames) > 0 {
+		switch {
+		case err != nil || len(frames) == 0:
+		case isPreview:
+			previewedIndex, err = l.store.PreviewFrames(frames)
+		default:
 			err = l.store.Apply(frames, listAborted(aborts, frames[len(frames)-1].LastIndex))
 		}
-	}, func() { l.finishApply(frames, commitIndex, err) })
+	}, func() { l.finishApply(frames, pending, previewedIndex, err) })
 	return deadline
 }
 
-func (l *Log) finishApply(frames []logentry.Frame, commitIndex uint64, err error) {
+// finishApply takes a previewedIndex of 0 for frames that were applied.
+func (l *Log) finishApply(frames []logentry.Frame, pending indexRange, previewedIndex uint64, err error) {
 	l.applier.diskFull = errors.Is(err, storage.ErrDiskFull)
 	switch {
 	case l.applier.diskFull:
@@ -72,7 +86,9 @@ func (l *Log) finishApply(frames []logentry.Frame, commitIndex uint64, err error
 	case !host.CheckError(l.host, "apply the log", err):
 		return
 	case len(frames) == 0:
-		l.applier.exhaustedIndex = commitIndex
+		l.applier.exhausted = pending
+	case previewedIndex != 0:
+		l.applier.previewedIndex = previewedIndex
 	default:
 		l.Applied = frames[len(frames)-1].Last()
 		l.aborts = slices.DeleteFunc(l.aborts, func(a abort) bool { return a.index <= l.Applied.Index })

@@ -127,6 +127,7 @@ func (l *Log) resetTo(position api.Position) {
 	l.CommitIndex = position.Index
 	l.epochEnds = []api.Position{position}
 	l.aborts = nil
+	l.applier.previewedIndex = 0
 	l.committed = committedPrefix{}
 	l.frameTimes = frameTimes{}
 	l.MaxUnixMillis = l.store.GetAppliedMillis()

@@ -101,3 +101,43 @@ func BenchmarkLoadRequestIndex(b *testing.B) {
 		})
 	}
 }
+
+func TestPreviewForgetsExactlyTheRequestsThatApplyingWould(t *testing.T) {
+	const frameCount, appliedCount = 60, 20
+	var frames []logentry.Frame
+	for number := range frameCount {
+		header := logentry.Header{Epoch: uint64(1 + number/25), FirstIndex: uint64(number + 1), UnixMillis: int64(number * 700)}
+		entries := []*logentry.Entry{{Kind: logentry.KindWrite, ID: newRequestID(number)}}
+		frames = append(frames, logentry.EncodeFrame(header, entries, logentry.CompressionNone))
+	}
+	openStore := func() *fixture {
+		disk := NewMemoryDisk()
+		disk.RequestIDRetention = 8 * time.Second
+		f := openFixture(&fixture{t: t, memoryDisk: disk})
+		for i := range appliedCount {
+			require.NoError(t, f.Apply(frames[i:i+1], nil))
+		}
+		return f
+	}
+	applying, previewing := openStore(), openStore()
+	previewedIndex, err := previewing.PreviewFrames(frames[appliedCount+1:])
+	require.NoError(t, err)
+	require.EqualValues(t, appliedCount, previewedIndex, "the frames do not continue the store")
+	for i := appliedCount; i < frameCount; i++ {
+		require.NoError(t, applying.Apply(frames[i:i+1], nil))
+		previewedIndex, err := previewing.PreviewFrames(frames[i : i+1])
+		require.NoError(t, err)
+		require.Equal(t, frames[i].LastIndex, previewedIndex)
+		require.Equal(t, min(applying.GetRequestHorizon().ForgottenIndex, appliedCount), previewing.GetRequestHorizon().ForgottenIndex)
+	}
+	require.NoError(t, previewing.Flush())
+	previewing.crashAndReopen(nil)
+	require.EqualValues(t, appliedCount, previewing.GetApplied().Index)
+	require.EqualValues(t, appliedCount, previewing.GetRequestHorizon().ForgottenIndex)
+	require.NoError(t, previewing.Apply(frames[appliedCount:], nil))
+	for number := int(applying.GetRequestHorizon().ForgottenIndex); number < frameCount; number++ {
+		record, err := previewing.GetRequest(storage.RequestQuery{Key: newRequestID(number)})
+		require.NoError(t, err)
+		require.True(t, record.Found, "request %d", number)
+	}
+}

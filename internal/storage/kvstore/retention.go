@@ -95,13 +95,38 @@ func (p *progress) advance(frame *logentry.Header, policy *retentionPolicy) {
 	p.frameMillis = frame.UnixMillis
 }
 
+// PreviewFrames implements storage.Store. Only a leader looks up a request, and it applies every committed frame before it
+// serves. So no lookup misses a record that it would otherwise have found.
+func (s *Store) PreviewFrames(frames []logentry.Frame) (previewedIndex uint64, err error) {
+	err = s.useDatabase(func() error {
+		a := &s.applier
+		if a.preview.applied.Index <= a.progress.applied.Index {
+			a.preview = a.progress
+		}
+		for i := range frames {
+			if frames[i].FirstIndex == a.preview.applied.Index+1 {
+				a.preview.advance(&frames[i].Header, &s.retention)
+			}
+		}
+		if previewedIndex = a.preview.applied.Index; a.failure == nil {
+			a.failure = s.database.update(func(changes batch) error {
+				a.batch = changes
+				a.finishBatch()
+				return nil
+			})
+		}
+		return a.failure
+	})
+	return previewedIndex, err
+}
+
 // expireRequests forgets the records that are due, and publishes the retention state. Both happen under one lock,
 // so whoever has missed an expired record then gets a horizon that covers it.
 func (a *applier) expireRequests() {
 	s := a.store
 	s.horizonMutex.Lock()
 	defer s.horizonMutex.Unlock()
-	firstIndex, endIndex := s.requests.expire(a.progress.clockMillis)
+	firstIndex, endIndex := s.requests.expire(max(a.progress.clockMillis, a.preview.clockMillis))
 	if firstIndex < endIndex {
 		a.batch.discardSpan(span{
 			lower: encodeIndexKey(prefixRequests, firstIndex), upper: encodeIndexKey(prefixRequests, endIndex),

@@ -353,6 +353,23 @@ func TestNoPointerPrecedesItsFormatVersion(t *testing.T) {
 	require.NoError(t, errors.Join(verifyRows(s, testValueBytes), s.Close()))
 }
 
+// A node that has just started requires the old format until it knows the cluster's version.
+func TestStoreWithPointersNeverReturnsToTheOldFormat(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openSeparated(t, fs)
+	require.NoError(t, errors.Join(applyChurn(s, 12), s.Close()))
+	options := newTestOptions(emptyBallastFS{fs})
+	options.RequiresOldFormat = requireOldFormat
+	s, err := Open(testDirectory, options)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(applyChurn(s, 12), s.Flush()))
+	requireChurnRows(t, s)
+	stored, err := readProgress(s.database)
+	require.NoError(t, err)
+	require.True(t, stored.mayHavePointers)
+	require.NoError(t, s.Close())
+}
+
 func TestImportWritesTheFormatVersionOfItsOwnLayout(t *testing.T) {
 	for _, isTargetSeparated := range []bool{false, true} {
 		openStore := func(isSeparated bool) *Store {

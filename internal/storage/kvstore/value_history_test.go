@@ -31,7 +31,7 @@ var historySeedCount = flag.Uint64("history-seeds", 1, "number of seeds of TestC
 const (
 	// Table 1 is never dropped. Each entry at a multiple of historyDropInterval drops the older of the two other tables.
 	historyLength, historyDropInterval, historyKeyCount = 500, 90, 1000
-	// The entries up to historyOldFormatLength are applied in the format of release 0.4.0.
+	// The entries up to historyOldFormatLength are applied in the format of release 0.4.0, or all if that is under test.
 	historyOldFormatLength = 150
 )
 
@@ -203,7 +203,7 @@ func (r *historyRun) applyBesideReads(s *Store, lastIndex uint64) {
 	}
 	var err error
 	for index := s.GetApplied().Index; index < lastIndex && err == nil; index++ {
-		if index == historyOldFormatLength {
+		if index == historyOldFormatLength && !isOldFormatTested() {
 			r.isFinalized.Store(true)
 		}
 		err = applyEntries(s, 0, r.entries[index])

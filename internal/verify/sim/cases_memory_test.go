@@ -67,3 +67,24 @@ func TestElectionPrefersAWarmStore(t *testing.T) {
 		})
 	}
 }
+
+// Request IDs are what fills the memory, so a replica that kept them until it applied again would never do so.
+func TestReplicaThatDoesNotApplyStillForgetsOldRequestIDs(t *testing.T) {
+	s, leader, replica := newShortRetentionScenario(t)
+	store := s.findNode(replica).process.store
+	oldIndex := s.commitWrite("ALL CLUSTER", newPut("bookings", "k", "1")).Position.Index
+	s.runFor(time.Second)
+	s.setMemoryState(replica, api.MemoryState{Level: api.MemoryCritical})
+	appliedIndex := store.GetApplied().Index
+	s.runFor(shortRetention - 2*time.Second)
+	require.Less(t, store.GetRequestHorizon().ForgottenIndex, oldIndex)
+	s.runFor(beyondRetention)
+	require.GreaterOrEqual(t, store.GetRequestHorizon().ForgottenIndex, oldIndex)
+	require.Equal(t, appliedIndex, store.GetApplied().Index)
+
+	booking := newIDWrite("", "x", "ALL CLUSTER", newIncrement("sailings", "s"))
+	s.requireSuccess(s.startCall(leader, booking))
+	s.setMemoryState(replica, api.MemoryState{})
+	s.switchLeader(replica)
+	require.True(t, s.requireSuccess(s.startCall(replica, booking)).Receipt.Replayed)
+}

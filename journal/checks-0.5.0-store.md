@@ -1,0 +1,1 @@
+# A model-written check of the store and the memory budget
