@@ -15,6 +15,8 @@ func TestDigestShowsProgressUsesTheBudgetAndCanBeCancelled(t *testing.T) {
 	const rowCount = 8000
 	f := newPebbleFixture(t)
 	require.NoError(t, errors.Join(applyRows(f.Store, rowCount, testValueBytes), f.Flush()))
+	// A small file counts with its index and footer, and a compaction during the estimate would change the total.
+	require.NoError(t, f.database.(*writeBuffer).compactToLastLevel(newPrefixSpan(prefixRow)))
 	var computeDigest func()
 	f.budget = new(diskio.Budget)
 	f.runBackground = func(work func()) { computeDigest = work }

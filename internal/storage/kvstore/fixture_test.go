@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,10 +50,15 @@ func getValueExtension() string {
 	return valuelog.Extension
 }
 
+// fixedFormatTests matches slow tests that select their own formats, so that a second run would only repeat them.
+const fixedFormatTests = "Conversion|DuringCollections|OfAValueFile|WhateverItExpects"
+
 // TestMain also runs the tests on the format that a store has until "upgrade finalize".
 func TestMain(m *testing.M) {
 	if m.Run() == 0 && !*usesOldFormat && flag.Lookup("test.bench").Value.String() == "" {
 		*usesOldFormat = true
+		excluded := flag.Lookup("test.skip").Value
+		_ = excluded.Set(strings.TrimSuffix(fixedFormatTests+"|"+excluded.String(), "|")) // A string flag accepts any value.
 		fmt.Println("with the old format:")
 		m.Run()
 	}
