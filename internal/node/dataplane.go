@@ -140,7 +140,10 @@ func (d *dataPlane) newFrontend() *frontend.Node {
 			GetAuthorities: func() *x509.CertPool { return n.options.TLS.GetCredentials().Config.RootCAs },
 			SendRequests:   d.sendRequests, MaxUnstampedWait: n.getMaxUnstampedWait(),
 		},
-		RESP: respserver.Config{Version: n.options.Version, IsRestart: d.engine.GetExtent().Last.Index > 0},
+		RESP: respserver.Config{
+			Version: n.options.Version, IsRestart: d.engine.GetExtent().Last.Index > 0,
+			ReadBufferBytes: budget.ScaleSize(respserver.DefaultReadBufferBytes),
+		},
 	})
 }
 

@@ -12,6 +12,6 @@ func (s *Server) CountEndedInputs() (count int) {
 
 // UseRouterBuffers gives the readers of s the small buffers of a router, and returns their size.
 func (s *Server) UseRouterBuffers() int {
-	s.pooledBufferCount.Store(maxPooledBufferCount)
+	s.pooledBufferCount.Store(s.config.getMaxPooledBufferCount())
 	return routerBufferBytes
 }

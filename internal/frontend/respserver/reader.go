@@ -17,9 +17,8 @@ import (
 const (
 	idleBufferBytes   = 2 << 10
 	pooledBufferBytes = 128 << 10
-	// Only an incomplete command is in the input budget, and a reader that waits keeps its buffer. So at most
-	// maxPooledBufferCount are in use, and the further readers get those of a router.
-	maxPooledBufferCount = 512
+	// DefaultReadBufferBytes is the default of Config.ReadBufferBytes.
+	DefaultReadBufferBytes = 512 * pooledBufferBytes
 	// revokedInputTimeout is the time that a reader has to drop a revoked buffer and say why.
 	revokedInputTimeout = 100 * time.Millisecond
 )
@@ -153,9 +152,13 @@ func (b *readBuffer) useIdleBuffer() {
 	b.replaceData(b.idle)
 }
 
+func (c *Config) getMaxPooledBufferCount() int64 {
+	return cmp.Or(c.ReadBufferBytes, DefaultReadBufferBytes) / pooledBufferBytes
+}
+
 func (b *readBuffer) usePooledBuffer(contents []byte) {
 	s := b.connection.server
-	if s.config.HasLittleMemory || s.pooledBufferCount.Load() >= maxPooledBufferCount {
+	if s.config.HasLittleMemory || s.pooledBufferCount.Load() >= s.config.getMaxPooledBufferCount() {
 		b.replaceData(append(routerBufferPool.Get().(*[routerBufferBytes]byte)[:0], contents...))
 		return
 	}

@@ -50,19 +50,20 @@ func DetectTotalBytes() int64 {
 func NewBudget(totalBytes int64) Budget {
 	b := Budget{TotalBytes: totalBytes, BlockCacheBytes: totalBytes / 16}
 	b.HeapBytes = min(max(totalBytes/4, minHeapBytes), maxHeapBytes)
-	b.RowCacheBytes = b.scaleSize(kvstore.DefaultRowCacheBytes)
-	b.WriteBufferBytes = b.scaleSize(kvstore.DefaultWriteBufferBytes)
-	b.RequestIDBytes = b.scaleSize(api.RequestIDMemoryBytes)
+	b.RowCacheBytes = b.ScaleSize(kvstore.DefaultRowCacheBytes)
+	b.WriteBufferBytes = b.ScaleSize(kvstore.DefaultWriteBufferBytes)
+	b.RequestIDBytes = b.ScaleSize(api.RequestIDMemoryBytes)
 	return b
 }
 
-func (b Budget) scaleSize(fullBytes int64) int64 {
+// ScaleSize returns the bound of a consumer that has fullBytes in a budget of FullSizeBytes, and needs no minimum.
+func (b Budget) ScaleSize(fullBytes int64) int64 {
 	return fullBytes * min(cmp.Or(b.TotalBytes, FullSizeBytes), FullSizeBytes) / FullSizeBytes
 }
 
 // ScaleQueue returns the bound of a queue on the Go heap that has fullBytes in a budget of FullSizeBytes.
 func (b Budget) ScaleQueue(fullBytes int) int {
-	return int(max(b.scaleSize(int64(fullBytes)), min(int64(fullBytes), minQueueBytes)))
+	return int(max(b.ScaleSize(int64(fullBytes)), min(int64(fullBytes), minQueueBytes)))
 }
 
 // GetHeapLimit returns Go's memory limit, for liveBytes of heap and otherBytes in use outside the Go runtime.
