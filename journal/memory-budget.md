@@ -41,7 +41,7 @@ Hence the minimum of 400 MiB. The gauge alone is too slow: the use rose by 30 MB
 
 A build without cgo keeps Pebble's block cache on the Go heap. So the heap's limit is a fixed distance above the live heap, and no longer half of it.
 
-Not run: a flood beside full indexes after the last fixes, and request IDs that really fill a budget, which takes about 20 million writes. The levels' effects are tested in the simulator and on one node.
+Not run here: a flood beside full indexes after the last fixes, and request IDs that really fill a budget. [A later check](checks-0.5.0-store.md) ran both, and found a bug in each. The levels' effects are tested in the simulator and on one node.
 The kernel's socket buffers are not measured by the gauge; version 2 of control groups charges them, and only version 1 was available.
 
 ## Is the row filter still needed?

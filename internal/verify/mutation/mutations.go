@@ -349,6 +349,7 @@ var mutations = []mutation{
 	disableCondition("leader_without_memory_refuses", "engine/memory.go", "l.engine.log.Memory.Level >= api.MemoryExhausted"),
 	forceCondition("leader_without_memory_applies", "engine/memory.go", "e.leader == nil"),
 	disableCondition("replica_without_memory_pauses", "engine/replication/apply.go", "l.IsApplyPaused"),
+	{"paused_replica_forgets_ids", "storage/kvstore/retention.go", "max(a.progress.clockMillis, a.preview.clockMillis)", "a.progress.clockMillis"},
 	disableCondition("cold_node_avoids_leading", "engine/engine.go", "!e.log.Memory.CanLeadAtFullRate()"),
 
 	// Relays.
