@@ -24,8 +24,8 @@ and a hit still compares the record's ID and key. The fixes of F397, F399 and F4
 **Release 0.4.0 to this one,** on three nodes in control groups of 450 MiB, with 700,000 rows and 1.2 GB on each disk. A client kept an exact model of the rows throughout:
 
 1. A leader of 0.4.0 ran with two replicas of this release, which answer no hints. Its requests for them became overdue, and no write failed.
-2. A wiped replica of each release was rebuilt while the other release led, and a killed node returned to 0.4.0. No value file existed.
-3. After `upgrade finalize`, nodes were killed six times during the conversion. One was wiped and rebuilt from a half-converted source, and one was started from an image of before `finalize`.
+2. A wiped replica of each release was rebuilt while the other release led (I did not record which node was the source), and a killed node returned to 0.4.0. No value file existed.
+3. After `upgrade finalize`, nodes were killed seven times during the conversion. One was wiped and rebuilt from a partly converted source, and one was started from an image of before `finalize`.
 4. A backup by 0.4.0 was extended by one increment during the conversion and one after it.
 
 All 640,216 reads matched the model, beside as many puts and deletes. `verify` passed before, during and after the conversion. An export of the cluster, and one of the three backups, had exactly the model's 651,445 rows.
@@ -45,7 +45,7 @@ Inserts were then refused at 572 MiB of rows. The node was killed and restarted 
 In the simulator, 150 seeds passed with a build in which each replica pauses for a third of the time.
 
 **A flood** of 150,000 puts/s of 1 KB from 6,000 connections, with full indexes. After F566's fix, no node exceeded 349 MiB of 400 in two runs.
-Writes were acknowledged in every interval of 2 s, at 3,000 to 24,000 a second, but after the first 6 s none within 3 s. With 3,000 MiB, about 55,000 a second were, and a third of them within 3 s.
+Writes were acknowledged in every interval of 2 s, at 3,000 to 24,000 a second, but after the first 6 s none within 3 s. With 3,000 MiB, about 50,000 a second were, and 43% of them within 3 s.
 Both had elections. A profiled node got 0.4 cores, and spent 60% of that on reading and refusing requests. So admitted work does not stop, but its latency needs a quiet machine.
 
 ## Changed tests
@@ -59,7 +59,7 @@ Both had elections. A profiled node got 0.4 cores, and spent 60% of that on read
 
 ## Left
 
-- A replica at 93% of 400 MiB maps its next filter of 26 MiB at once, and reached 406 MiB before it paused. A control group of that size would have killed it. From about 1 GiB on, the step fits.
+- A replica at 93% of 400 MiB maps its next filter of 26 MiB at once, and reached 406 MiB before it paused. A control group of that size would have killed it. From about 1 GiB on, the step fits by calculation.
 - An expired filter is unmapped by the next garbage collection, which takes up to two minutes on an idle node.
 - Only the setting `memory` has the minimum of 400 MiB; a smaller control group is accepted without a warning. The smallest size in the documents of 0.4.0 is 900 MiB.
 - Not tried: power losses on real processes, merges and intents during a conversion, and any store above 1.6 GB.
