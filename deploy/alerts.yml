@@ -196,4 +196,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The change feed's consumer {{ $labels.consumer }} is over a minute behind."
-          runbook: docs/guide/clients.md#the-change-feed
+          runbook: docs/guide/feed.md

@@ -11,6 +11,8 @@ position and no node keeps consumer state. The store's markers say which entries
 superseded or repeated, so the feed does not evaluate that a second time. Serving from the leader would have put every consumer's
 decompression on the busiest node; it was not built.
 
+[The feed at scale](feed-at-scale.md) has since replaced the scan of every frame by each consumer.
+
 ## Cases that a plain scan gets wrong
 
 - **Apply follows the acknowledgement.** `PUT` and then `CHANGES` could miss the write. A page that is not full waits, at most
