@@ -21,6 +21,8 @@ import (
 
 const (
 	fetchSlotCount, userFetchSlotCount = 256, 32
+	// A consumer that is far behind holds its slot for much longer, so it has slots and turns of its own.
+	backlogSlotCount, userBacklogSlotCount = 128, 16
 	// discardSlotCount bounds the large pages that are being read for a watch or a search.
 	discardSlotCount, userDiscardSlotCount = 4, 2
 	// changesPerYield is about 100 µs of decoding. On a saturated router, each yield waits behind every other consumer's.
@@ -29,9 +31,9 @@ const (
 
 // feed reads the change feed from the nodes.
 type feed struct {
-	router                   *Router
-	fetchQueue, discardQueue *fairshare.UserQueue
-	watches                  watchSet
+	router                                 *Router
+	fetchQueue, backlogQueue, discardQueue *fairshare.UserQueue
+	watches                                watchSet
 	// fallbackAddress is the result of the last search, or nil.
 	fallbackAddress atomic.Pointer[string]
 }
@@ -39,6 +41,7 @@ type feed struct {
 func newFeed(r *Router) *feed {
 	return &feed{
 		router: r, fetchQueue: fairshare.NewUserQueue(fetchSlotCount, userFetchSlotCount),
+		backlogQueue: fairshare.NewUserQueue(backlogSlotCount, userBacklogSlotCount),
 		discardQueue: fairshare.NewUserQueue(discardSlotCount, userDiscardSlotCount),
 	}
 }
@@ -100,7 +103,11 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 
 // fetchInSlot ignores request.Block.
 func (f *feed) fetchInSlot(ctx context.Context, l *login, request api.ChangesRequest) (api.ChangesPage, error) {
-	release, err := l.acquireRelaySlot(ctx, f.fetchQueue)
+	queue, turn := f.fetchQueue, fairshare.GetTurn(ctx)
+	if turn.IsBacklog = f.router.pool.isBacklog(&request); turn.IsBacklog {
+		queue = f.backlogQueue
+	}
+	release, err := l.acquireRelaySlot(ctx, queue)
 	if err != nil {
 		return api.ChangesPage{}, err
 	}

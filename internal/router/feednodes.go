@@ -43,6 +43,32 @@ func (p *pool) chooseFeedStandby(request *api.ChangesRequest) (chosen *activeNod
 	return chosen
 }
 
+// backlogAge is about as long as a node caches the end of its log.
+const backlogAge = 4 * time.Second
+
+// backlogMark has an endIndex that a node had applied one to two backlogAges ago, or at its first status.
+type backlogMark struct {
+	endIndex, nextEndIndex uint64
+	advancedAt             time.Time
+}
+
+func (m backlogMark) advance(appliedIndex uint64, now time.Time) backlogMark {
+	switch {
+	case m.advancedAt.IsZero():
+		return backlogMark{appliedIndex, appliedIndex, now}
+	case now.Sub(m.advancedAt) >= backlogAge:
+		return backlogMark{m.nextEndIndex, appliedIndex, now}
+	}
+	return m
+}
+
+// isBacklog reports whether request is known to start far behind the end of the log.
+func (p *pool) isBacklog(request *api.ChangesRequest) bool {
+	isStartKnown := !request.StartsNow && (request.Consumer == "" || request.After != api.Position{})
+	active := p.getActiveNode()
+	return isStartKnown && active != nil && request.After.Index < active.status.Load().backlog.endIndex
+}
+
 // isInUse reports whether the pool sends new commands to address.
 func (p *pool) isInUse(address string) bool {
 	hasAddress := func(n *nodeConnection) bool { return n != nil && n.address == address }

@@ -69,6 +69,7 @@ type nodeStatus struct {
 	isLagging bool
 	markIndex uint64
 	markedAt  time.Time
+	backlog   backlogMark
 }
 
 func (n *nodeConnection) deliverMessages(group []message, mustWait bool) {
@@ -204,6 +205,7 @@ func (n *nodeConnection) refreshStatus(ctx context.Context) error {
 		return err
 	}
 	status.measureLag(previous)
+	status.backlog = previous.backlog.advance(status.AppliedIndex, status.receivedAt)
 	r.runOnLoop(func() { r.observeStatus(n, status, contact) })
 	return nil
 }

@@ -1,7 +1,6 @@
 package fairshare
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -79,8 +78,10 @@ func (q *UserQueue) HasWaiters(user string) bool {
 type Turn struct {
 	// queue is nil for a request without a limit.
 	queue *UserQueue
-	// BacklogQueue, unless nil, has the slots of TakeForBacklog. Set it before the first use.
+	// BacklogQueue, unless nil, replaces queue while IsBacklog is set. That is for a request which may hold its slot for long,
+	// and must not delay the others by that.
 	BacklogQueue *UserQueue
+	IsBacklog    bool
 	slot         atomic.Pointer[turnSlot]
 }
 
@@ -106,18 +107,14 @@ func GetTurn(ctx context.Context) *Turn {
 }
 
 // Take waits for a slot on behalf of ctx's owner, unless the turn has one.
-func (t *Turn) Take(ctx context.Context) error { return t.takeSlot(ctx, t.queue) }
-
-// TakeForBacklog is Take for a request that may hold its slot for long, and must not delay the others by that.
-func (t *Turn) TakeForBacklog(ctx context.Context) error {
-	return t.takeSlot(ctx, cmp.Or(t.BacklogQueue, t.queue))
-}
-
-func (t *Turn) takeSlot(ctx context.Context, queue *UserQueue) (err error) {
+func (t *Turn) Take(ctx context.Context) (err error) {
 	if t.IsTaken() {
 		return nil
 	}
-	release := func() {}
+	queue, release := t.queue, func() {}
+	if t.IsBacklog && t.BacklogQueue != nil {
+		queue = t.BacklogQueue
+	}
 	if queue != nil {
 		release, err = queue.Acquire(ctx, GetOwner(ctx))
 	}

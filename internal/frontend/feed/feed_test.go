@@ -31,7 +31,7 @@ const (
 
 type fixture struct {
 	*feed.Feed
-	t         *testing.T
+	t         testing.TB
 	log       *wal.Log
 	store     *kvstore.Store
 	state     atomic.Pointer[metadata.State]
@@ -49,9 +49,13 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
+	return openFixture(t, 256<<10)
+}
+
+func openFixture(t testing.TB, segmentBytes int64) *fixture {
 	f := &fixture{t: t, last: api.Position{Epoch: 1}}
 	var err error
-	f.log, err = wal.Open(t.TempDir(), wal.Options{SegmentBytes: 256 << 10})
+	f.log, err = wal.Open(t.TempDir(), wal.Options{SegmentBytes: segmentBytes})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.log.Close()) })
 	f.store, err = kvstore.NewMemoryDisk().Open()

@@ -87,12 +87,9 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 			return err
 		}
 		if r.needsTurn {
-			takeTurn := r.turn.Take
-			if chunkTier == tierBacklog {
-				takeTurn = r.turn.TakeForBacklog
-			}
+			r.turn.IsBacklog = chunkTier == tierBacklog
 			// The node applies the latest writes while the page waits, and not while it holds the turn.
-			if err := cmp.Or(r.findLatestWrite(), takeTurn(ctx)); err != nil {
+			if err := cmp.Or(r.findLatestWrite(), r.turn.Take(ctx)); err != nil {
 				return err
 			}
 			r.needsTurn = false
