@@ -209,6 +209,7 @@ func (r *pageReader) waitForChanges(ctx context.Context, deadline time.Time) (er
 		isLast = blockContext.Err() != nil
 		wait := r.joinWait(waitKey{r.request.Table, r.request.Partition})
 		err = r.readApplied(ctx)
+		var endedAt api.Position
 		if !isLast && err == nil && len(r.page.Changes) == 0 {
 			var retry <-chan time.Time
 			if r.isBehind {
@@ -216,7 +217,7 @@ func (r *pageReader) waitForChanges(ctx context.Context, deadline time.Time) (er
 			}
 			select {
 			case <-wait.ended:
-				err = wait.err
+				endedAt, err = wait.endedAt, wait.err
 			case <-retry:
 			case <-blockContext.Done():
 			}
@@ -225,6 +226,10 @@ func (r *pageReader) waitForChanges(ctx context.Context, deadline time.Time) (er
 		isCovered := r.namesAllTables(wait.state) && r.page.Next.Index >= wait.startIndex
 		if err == nil && len(r.page.Changes) == 0 && isCovered {
 			r.skipTo(idleThrough)
+		}
+		if err == nil && endedAt.Index > r.page.Next.Index {
+			// All who wake together read the same chunks. With the latest frames too, they would queue for the one reader.
+			err = r.readThrough(ctx, endedAt)
 		}
 	}
 	return err

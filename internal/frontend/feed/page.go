@@ -53,7 +53,12 @@ func (r *pageReader) canGrow() bool { return !r.isFull() && !r.needsTurn }
 
 // readApplied extends the page until it is full or reaches the position that is applied at the call.
 func (r *pageReader) readApplied(ctx context.Context) error {
-	applied, tables := r.store.GetApplied(), r.getTables()
+	return r.readThrough(ctx, r.store.GetApplied())
+}
+
+// readThrough is readApplied for a position that was applied earlier.
+func (r *pageReader) readThrough(ctx context.Context, applied api.Position) error {
+	tables := r.getTables()
 	state := tables.State
 	r.isBehind = false
 	if err := r.checkTableOfCursor(tables); err != nil {

@@ -26,9 +26,10 @@ type changeWait struct {
 	// table is nil for the consumers of all tables.
 	table *api.TableID
 	state *metadata.State
-	// err is set before ended is closed, if the node cannot serve the wait.
-	ended chan struct{}
-	err   error
+	// Before ended is closed, endedAt gets the applied position, or err why the node cannot serve the wait.
+	ended   chan struct{}
+	endedAt api.Position
+	err     error
 	// startIndex was applied when the wait began.
 	startIndex uint64
 
@@ -76,6 +77,11 @@ func (f *Feed) joinWait(key waitKey) *changeWait {
 
 // leaveWait returns wait's idleThrough.
 func (f *Feed) leaveWait(wait *changeWait) api.Position {
+	select {
+	case <-wait.ended:
+		return wait.idleThrough // Nothing changes it any more, and checkWaits may still hold the mutex.
+	default:
+	}
 	f.waitSet.mutex.Lock()
 	defer f.waitSet.mutex.Unlock()
 	wait.consumerCount--
@@ -97,6 +103,7 @@ func (f *Feed) checkWaits() {
 		mayHaveWrite := f.isTableWritten(wait) &&
 			(key.partition.Count == 0 || !wait.isIdleIn(chunks, key.partition, applied.Index))
 		if wait.consumerCount == 0 || hasNewNames || mayHaveWrite {
+			wait.endedAt = applied
 			set.endWait(key)
 		} else {
 			wait.idleThrough = applied
