@@ -128,6 +128,8 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Cluster pinning](cluster-pinning.md) | An address proves nothing, so every connection checks the cluster ID first |
 | [Gateway probes](gateway-probes.md) | Leaving a lagging gateway in 100 ms; clients first collected on the leader |
 | [Change feed](change-feed.md) | Cursors that survive failover and merge |
+| [The feed at scale](feed-at-scale.md) | One index of the log for all consumers; partitions and their cursors |
+| [Parallel import](parallel-import.md) | A window that keeps each key's order; `--if-absent` without a new operation |
 | [One memory budget](memory-budget.md) | Fixed shares and a gauge; two floods that still killed nodes; the index at 2 billion keys; the rebuild's rate |
 | [Replica reads](replica-reads.md) | The leader named its cold keys, each to one replica; why the value log has replaced that |
 | [Rebuild](rebuild.md) | Four connections, files kept across checkpoints, and why there is one source |
