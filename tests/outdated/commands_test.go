@@ -26,6 +26,9 @@ func (f *fixture) listCommands(position client.Position, snapshot string) map[st
 		"DELETE":       "DELETE bookings k",
 		"ADD":          "ADD bookings counter 1 ID add",
 		"TXN":          "TXN PUT bookings k changed PUT events k changed",
+		"PATCH":        `PATCH sailings k '{"port": "Oulu"}' ID patch`,
+		"QUERY":        "QUERY sailings by_port",
+		"QUERY STALE":  "QUERY sailings by_port STALE 3600000",
 		"GET":          "GET bookings k",
 		"GET STALE":    "GET bookings k STALE 3600000",
 		"GET AT":       "GET bookings k AT " + snapshot,
@@ -52,6 +55,9 @@ func (f *fixture) listCommands(position client.Position, snapshot string) map[st
 		api.AdminTableCreate:     `{"name": "created"}`,
 		api.AdminTableAlter:      `{"name": "events", "write_while_fenced": true}`,
 		api.AdminTableDrop:       `{"name": "sailings"}`,
+		api.AdminIndexList:       `{"table": "sailings"}`,
+		api.AdminIndexCreate:     `{"table": "sailings", "name": "created", "fields": ["/vessel"]}`,
+		api.AdminIndexDrop:       `{"table": "sailings", "name": "by_port"}`,
 		api.AdminScopeCreate:     `{"name": "created", "text": "ASYNC"}`,
 		api.AdminScopeAlter:      `{"name": "custom", "text": "ASYNC"}`,
 		api.AdminScopeDrop:       `{"name": "custom"}`,
@@ -65,6 +71,8 @@ func (f *fixture) listCommands(position client.Position, snapshot string) map[st
 		api.AdminConsumerDrop:    `{"name": "mail"}`,
 		api.AdminNodeAdd:         `{"name": "w9", "group": "w", "witness": true, "peer_address": "127.0.0.1:1"}`,
 		api.AdminNodeRemove:      confirmedReplica,
+		api.AdminNodePromote:     confirmedReplica,
+		api.AdminNodeDemote:      confirmedReplica,
 		api.AdminDeclareLost:     confirmedReplica,
 		api.AdminSwitchover:      confirmedReplica,
 		api.AdminLossAcknowledge: `{"epoch": 1}`, api.AdminLossWrites: `{"epoch": 1}`, api.AdminLossResubmit: `{"epoch": 1}`,
@@ -120,6 +128,8 @@ func (f *fixture) prepareCommands(subjectRights map[string]string) commandSet {
 	f.createUser("subject", subjectRights)
 	_, err := f.database.CreateScope(f.t.Context(), "custom", "MAJORITY CLUSTER")
 	require.NoError(f.t, err)
+	index := client.IndexDefinition{Table: "sailings", Name: "by_port", Fields: []string{"/port"}}
+	require.NoError(f.t, f.database.EnsureIndex(f.t.Context(), index))
 	_, err = f.database.GetChanges(f.t.Context(), client.ChangesQuery{Consumer: "mail", Table: "bookings"})
 	require.NoError(f.t, err)
 	snapshot, err := f.database.TakeSnapshot(f.t.Context(), api.MaxSnapshotTTL)

@@ -286,10 +286,8 @@ func TestNewerFormatIsNotTreatedAsDamage(t *testing.T) {
 
 func TestNewerFrameFormatIsNotTreatedAsDamage(t *testing.T) {
 	options, frames := getTestOptions(vfs.NewMem()), makeFrames(newRandom(1), api.Position{Epoch: 1}, 1, 10)
-	frames[0].CatalogSequence = 1 // It selects the latest format.
-	frames[0] = logentry.EncodeFrame(frames[0].Header, []*logentry.Entry{{}}, logentry.CompressionNone)
 	log, data := openLog(t, "log", options), frames[0].Data
-	data[8]++
+	data[8] = math.MaxUint8 // The frame's format version.
 	binary.LittleEndian.PutUint32(data[4:], crc32.Checksum(data[8:], crc32.MakeTable(crc32.Castagnoli)))
 	require.NoError(t, errors.Join(log.Append(frames), log.Close()))
 	_, err := Open("log", options)
