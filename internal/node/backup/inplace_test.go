@@ -3,8 +3,10 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -159,11 +161,12 @@ func TestJoinedSurvivorCanJoinAgainOrBeRecoveredFrom(t *testing.T) {
 func TestRepeatedRecoveryInPlaceContinuesTheSameOldLog(t *testing.T) {
 	longer, shorter := writeSurvivorsOfTwoLengths(t)
 	other := copyDirectories(t, []string{shorter})[0]
-	for range 3 {
+	for earlierCount := range 3 {
 		recovery, _, err := convertInPlace(t.Context(), t, shorter)
 		require.NoError(t, err)
 		require.Equal(t, JoinToken{recovery.State.ClusterID, "old", api.Position{Epoch: 1, Index: 1}}, *recovery.Join)
 		require.Equal(t, "old", recovery.State.ReplacedClusterID)
+		require.Equal(t, earlierCount > 0, strings.Contains(fmt.Sprint(recovery.ListWarnings()), "continues 1:1"))
 		require.True(t, recovery.State.IsLost(api.Position{Epoch: 1, Index: 2}))
 		require.ErrorContains(t, joinCluster(t, longer, *recovery.Join), "holds writes up to 1:2")
 		require.NoError(t, joinCluster(t, other, *recovery.Join))

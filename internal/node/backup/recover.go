@@ -63,6 +63,10 @@ func OpenRecoveryWith(paths []string, options kvstore.Options) (*Recovery, error
 		if err = r.planLosses(); err == nil {
 			r.resumeInterrupted()
 		}
+		if clusterID, end := findContinuedLog(r.State, r.Position); clusterID != r.State.ClusterID {
+			r.inputWarnings = append(r.inputWarnings, fmt.Sprintf("this data was already recovered in place, and continues %v "+
+				"of cluster %s. The later writes of that cluster are lost too; `quorate losses` will list them", end, clusterID))
+		}
 	}
 	if err = errors.Join(err, r.checkSetAside()); err != nil {
 		return nil, errors.Join(err, r.Close())
@@ -248,7 +252,7 @@ func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metad
 		}
 	}
 	aborted = slices.Compact(slices.Sorted(slices.Values(aborted)))
-	examineFrame := r.newTailExaminer(aborted, r.isAtEpochEnd(old.History))
+	examineFrame := r.newTailExaminer(old, aborted)
 	err = r.unapplied.visitFrames(ctx, func(frame *logentry.Frame) error {
 		if err := examineFrame(frame); err != nil {
 			return err

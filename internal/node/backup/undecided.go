@@ -6,6 +6,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // UndecidedWrite is a write that a recovery has committed, although no survivor shows that it met a step of its scope.
@@ -45,8 +46,9 @@ func (r *Recovery) addUndecided(position api.Position, entry *logentry.Entry) {
 
 // newTailExaminer returns the function that adds the undecided writes of a frame of the holder's log. aborted holds
 // the entries that are skipped. A later epoch's leader has resolved the writes that it inherited.
-func (r *Recovery) newTailExaminer(aborted []uint64, isAtEpochEnd bool) func(*logentry.Frame) error {
+func (r *Recovery) newTailExaminer(old *metadata.State, aborted []uint64) func(*logentry.Frame) error {
 	var commitIndex uint64
+	isAtEpochEnd := r.isAtEpochEnd(old.History)
 	isResolved := map[uint64]bool{}
 	for _, index := range aborted {
 		isResolved[index] = true
@@ -68,7 +70,7 @@ func (r *Recovery) newTailExaminer(aborted []uint64, isAtEpochEnd bool) func(*lo
 		for offset := range entries {
 			entry, index := &entries[offset], frame.FirstIndex+uint64(offset)
 			if entry.Kind == logentry.KindWrite && index > commitIndex && !isResolved[index] &&
-				(!isInherited || (entry.NeedsDecision && r.State.FindFence(frame.Epoch) != nil)) {
+				(!isInherited || (entry.NeedsDecision && old.FindFence(frame.Epoch) != nil)) {
 				r.addUndecided(api.Position{Epoch: frame.Epoch, Index: index}, entry)
 			}
 		}

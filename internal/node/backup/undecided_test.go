@@ -36,6 +36,26 @@ func TestRecoveryNamesTheWritesThatItCommitsWithoutADecision(t *testing.T) {
 	require.ElementsMatch(t, []string{`1:4 t "suspended"`, `1:5 t "open\n"`}, names)
 }
 
+// The write's decision may be behind the fence, so the failover has not aborted it.
+func TestRecoveryNamesAnUndecidedWriteBeforeAFence(t *testing.T) {
+	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
+	require.NoError(t, err)
+	state.Epoch = 2
+	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 2}}
+	grant := metadata.Grant{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: []api.TableID{1}}
+	state.Fences = []metadata.Fence{{Epoch: 1, AfterIndex: 1, Grants: []metadata.Grant{grant}}}
+	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, []*logentry.Entry{{
+		Kind: logentry.KindWrite, NeedsDecision: true, WeakRules: []uint64{weakRule.Fingerprint()},
+		Writes: []logentry.Write{{Table: 1, Key: []byte("open")}},
+	}}, logentry.CompressionNone)
+	recovery, err := OpenRecovery([]string{writeSurvivor(t, state, "b1", appendFrames(frame))})
+	require.NoError(t, err)
+	target := &Target{Members: state.Members, Name: "b1", Directory: t.TempDir()}
+	require.NoError(t, errors.Join(recovery.CreateCluster(t.Context(), target), recovery.Close()))
+	require.EqualValues(t, 1, recovery.RowCount)
+	require.Len(t, recovery.Undecided, 1)
+}
+
 // A repair has kept the log up to a damaged frame, and the frames after it as orphans.
 func TestRecoveryMergesTheLogBeforeAGapAlthoughOrphansFollowIt(t *testing.T) {
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
