@@ -12,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
 // feedCluster implements feed.Cluster.
@@ -25,8 +26,12 @@ func (c feedCluster) Propose(ctx context.Context, command metadata.Command) erro
 	return c.instance.proposeCommand(ctx, command)
 }
 
-// ReportReadFailure leaves the damage of the store to the store, which reports its own.
+// ReportReadFailure leaves the damage of the store to the store, which reports its own. A stop or a demotion closes the
+// store while pages are being read.
 func (c feedCluster) ReportReadFailure(err error) {
+	if errors.Is(err, kvstore.ErrClosed) {
+		return
+	}
 	c.instance.node.logger.Error("the change feed cannot read this node's files", "error", err)
 	if errors.Is(err, storage.ErrLogCorrupt) {
 		c.instance.reportDamage(err)
