@@ -129,3 +129,13 @@ func TestEarlierBackupCommandIsRefusedAfterFinalization(t *testing.T) {
 	require.ErrorIs(t, beginBackup(backup.BeginRequest{}), api.ErrUnsupportedVersion)
 	require.ErrorContains(t, beginBackup(backup.BeginRequest{Release: api.GetRelease()}), "no leader")
 }
+
+func TestFinalizationNeedsTheNodeThatADemotionHasDeleted(t *testing.T) {
+	next := admin.Health{Release: api.TestRelease}
+	healths := map[string]admin.Health{"a1": next, "a2": next, "a3": {Release: api.GetRelease()}}
+	cluster := &upgradingCluster{mockCluster: newMockCluster(t), healths: healths}
+	cluster.state.Departing, cluster.state.Demoted = "a3", &metadata.Member{ID: 2, Name: "a3", Group: "a"}
+	_, err := admin.New(cluster, slog.New(slog.DiscardHandler)).Handle(t.Context(), "", api.AdminUpgradeFinalize, nil)
+	require.ErrorContains(t, err, "node a3 runs release")
+	require.Empty(t, cluster.proposals)
+}

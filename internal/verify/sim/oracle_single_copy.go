@@ -102,10 +102,11 @@ func (o *oracle) restoreRevertedFrames(n *node, applied api.Position) {
 }
 
 // mayHaveReached reports whether the write, which is lost, was in the state of c's leader, or was applied when c began.
-// A node outside the log grants keeps it until its engine has a history without it.
+// A node outside the log grants keeps it until its engine has a history without it, and serves it to the reads that need
+// no leader.
 func (w *loggedWrite) mayHaveReached(c *call) bool {
-	isInOwnStore := w.divergedAppliers.Contains(c.process.node.index) && len(c.process.engineStates) > 0 &&
-		c.process.listEngineStates(c.invokedAt)[0].state.History.Contains(w.version)
+	isInOwnStore := c.Request.Consistency != api.Linearizable && w.divergedAppliers.Contains(c.process.node.index) &&
+		len(c.process.engineStates) > 0 && c.process.listEngineStates(c.invokedAt)[0].state.History.Contains(w.version)
 	return w.version.Epoch == c.servedEpoch || c.invokedAt < w.revertedAt || isInOwnStore
 }
 
