@@ -20,7 +20,7 @@ Adopting the new cluster automatically was rejected: an old voter under a reused
 Two cases needed care.
 
 - A store that has just come from a checkpoint may have skipped an entry by a record that its log lacks. The recovery would commit that entry elsewhere. Such a survivor is refused until one frame has a commit index at its checkpoint.
-- The log changes before the control records do. After an interruption the files would no longer show the lost range. So a mark with the loss records comes first, and keeps the node from starting.
+- The log changes before the control records do. After an interruption the files would no longer show the lost range. So a mark with the loss records comes first, and keeps the node from starting. It also has the position and the merge epoch, which a later run continues ([F545](bugs/f545-repeated-recovery-commits-aborted-write.md)).
 
 ## Old nodes
 
