@@ -38,3 +38,6 @@ The table has the leader's messages for each request in the simulator, with a ro
 | 30; 10,000 | 14 | 30 | 14.5 |
 
 Those reads take 0.10 to 0.17 ms longer, and one client's consecutive reads do not. Asking only the fastest majority would save a third at every rate, but waits for a retry whenever one of them stalls; it was not built.
+
+On real processes, reads still cost the leader more CPU than writes. At 3,000 requests/s it used 0.83 cores for reads and 0.70 for writes with 9 nodes, and 0.73 and 0.58 with 30. That is one run, on four cores of a shared machine.
+The writes saturated those cores, took 8 and 27 ms, and so shared larger frames. The whole cluster used less for reads: 1.9 against 2.6 cores, and 3.1 against 3.4.

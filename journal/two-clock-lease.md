@@ -35,6 +35,8 @@ Nine nodes and a witness, 30 ms between groups, and one client on the leader, in
 | Real processes, the fastest request of each run | 33, 34 | 2.0, 3.5, 3.0, 3.6, 2.3 | 32, 33 | 0.7, 1.0, 0.9, 0.9, 0.7 |
 | The same runs' medians | 44, 43 | 6.9, 25, 19, 17, 15 | 49, 39 | 1.5, 5.5, 5.8, 6.1, 3.6 |
 
+At a load of 44, six further runs of `group_strict` with `trust_clocks` had medians of 3.2, 5.4, 3.0, 3.4, 7.2 and 3.2 ms.
+
 In the simulator the medians with `trust_clocks` are the same at 80, 120 and 180 ms. An idle leader's last reading of a member is a heartbeat interval older than the heartbeat, so at 120 ms, 8 of 100 isolated requests waited for the majority.
 
 With the released 0.4.0, six nodes and `trust_clocks`: a `group_strict` write took 36 ms under an upgraded leader, in a mixed cluster and an upgraded one, and 3.5 ms after `upgrade finalize`. No node counted a malformed message.
