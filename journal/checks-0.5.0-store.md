@@ -17,9 +17,11 @@ No run and no review found a lost write or a wrong row.
 
 **Review.** I followed each way to hold a pointer against the census of the flushed state: a crash, a drain that a snapshot divides, a snapshot whose contents a drain replaces,
 a checkpoint, and the converter. Each is either marked, awaited, or at or beyond the census's end. The scan cache cannot be stale, because a file's first ID and generation never repeat,
-and a hit still compares the record's ID and key. The fixes of F397, F399 and F400 do what their files say. F426's repeated compaction follows from Pebble's documented behaviour; I did not reproduce its cause either.
+and a hit still compares the record's ID and key. The fixes of F397, F399 and F400 do what their files say. F426's repeated compaction agrees with Pebble's source, where `Compact` fixes its last level at its start; I did not reproduce its cause either.
 
 **`TestConcurrentReadsMatchTheHistory`** is new. It overlaps the conversion, censuses, drops, expiry times, snapshots, checkpoints and power losses, with indexes of 1 KiB to 4 MiB, and compares each concurrent read with the log.
+It passed 30 seeds, and fails if the census omits the snapshots or the converter overwrites a changed row. A census of the unflushed state passes it, and fails `TestCollectionWaitsForTheFlushThatItDependsOn`.
+A variant of `TestStoreMatchesModel` that finalizes at a random point, and so converts beside merges and fences, passed 60 seeds.
 
 **Release 0.4.0 to this one,** on three nodes in control groups of 450 MiB, with 700,000 rows and 1.2 GB on each disk. A client kept an exact model of the rows throughout:
 
@@ -55,6 +57,7 @@ Both had elections. A profiled node got 0.4 cores, and spent 60% of that on read
 | `TestStoreChangesItsLayoutInBothDirections` was deleted | It alone covered a store with pointers whose node has yet to learn the cluster's version. `TestStoreWithPointersNeverReturnsToTheOldFormat` now does |
 | `TestNoPointerPrecedesItsFormatVersion` pauses the converter | As strict: the converter starts only after the format version has risen |
 | The test of scarce space also counts the value log | Stricter |
+| `TestScrubberRepairsARunningNode` damages a value file instead of a blob file | No test now repairs a blob file on a running node. The store's tests still detect that damage in the old format |
 | `TestDefaultSizesFitASmallMachine` became `TestSharesLeaveAQuarterOfEveryBudget` | The bound rose from a quarter to three quarters, but now includes the heap and the indexes. It checks only arithmetic, which is how F566 passed |
 
 ## Left
@@ -62,4 +65,4 @@ Both had elections. A profiled node got 0.4 cores, and spent 60% of that on read
 - A replica at 93% of 400 MiB maps its next filter of 26 MiB at once, and reached 406 MiB before it paused. A control group of that size would have killed it. From about 1 GiB on, the step fits by calculation.
 - An expired filter is unmapped by the next garbage collection, which takes up to two minutes on an idle node.
 - Only the setting `memory` has the minimum of 400 MiB; a smaller control group is accepted without a warning. The smallest size in the documents of 0.4.0 is 900 MiB.
-- Not tried: power losses on real processes, merges and intents during a conversion, and any store above 1.6 GB.
+- Not tried: power losses on real processes, intents during a conversion, and any store above 1.6 GB.
