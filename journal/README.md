@@ -131,6 +131,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [The feed at scale](feed-at-scale.md) | One index of the log for all consumers; partitions and their cursors |
 | [Parallel import](parallel-import.md) | A window that keeps each key's order; `--if-absent` without a new operation |
 | [One memory budget](memory-budget.md) | Fixed shares and a gauge; two floods that still killed nodes; the index at 2 billion keys; the rebuild's rate |
+| [Large data after the budget](large-data-after-the-budget.md) | Small nodes lack room for a complete index, and that limits their rate |
 | [Replica reads](replica-reads.md) | The leader named its cold keys, each to one replica; why the value log has replaced that |
 | [Rebuild](rebuild.md) | Four connections, files kept across checkpoints, and why there is one source |
 | [A rebuild that ends caught up](rebuild-convergence.md) | Two holders of the log, a busy source, and key ranges from several replicas |
