@@ -63,7 +63,27 @@ of which a quarter is system calls. So 40,000/s should need about 3 cores of rep
 
 A wrong guess: the decode was expected to remain the main cost. It is 5% of a node's profile, and the rest is per page. Fewer pages would need a push protocol, or a delay on purpose.
 
+### On quiet cores
+
+The same four cores, at a raised priority, with under 3% stolen. The feed goes through one router, and each figure is one run.
+
+| Case | p50, p99 delay | Write p99 |
+|---|---|---|
+| 2,000 partitions of 4 tables, 5,000 writes/s, two runs | 14, 48 ms; 15, 189 ms | 18; 24 ms |
+| The same with `BenchmarkConsumers`, two routers and the Go client | 16, 97 ms | 55 ms |
+| 10,000 writes/s | 24, 123 ms | 27 ms |
+| 5,000 writes/s, and 100 more consumers from the start of the log | 23, 266 ms | 33 ms |
+| 2,000 named partitions, 2,000 writes/s | 142, 1,138 ms | 15 ms |
+| `BenchmarkLiveConsumers`, 40,000 writes/s: 4 tables; 1,000 tables | 9, 35 ms; 10, 66 ms | |
+| The same with 100 consumers in the backlog | 27, 213 ms | |
+
+In that benchmark the feed took 22 to 24 µs of CPU for each change.
+
+A router that yields only for a watch with several consumers took 0.83 instead of 0.97 cores. Its p99 was 37 and 44 ms at 5,000/s, but 302 ms at 10,000/s. That is no clear gain,
+and it would let thousands of watches delay other users' requests, so it was not kept.
+
 ## What remains
 
-- The tiers separate queues and memory, but not cores. With 100 more consumers in the backlog, the benchmark's p50 was 55 against 47 ms, and its p99 1,189 against 366 ms, in one run.
-- A named consumer's page holds one of its user's 32 slots in a router for two reads and a write. 2,000 named partitions behind two routers had a p50 of 1.3 s on the starved cores.
+- **Consumers in the backlog still slow the live ones when cores are short,** as the two rows above show. The tiers separate queues and memory, but both have the same priority.
+- **Named consumers miss the target.** Each page holds one of its user's 32 slots in a router for two reads, a write and the wait for that write's apply. One router carried 1,600 such pages a second.
+  Saving the cursor while the page is read, or many cursors in one write, would shorten that.

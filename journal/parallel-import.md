@@ -32,6 +32,9 @@ A line that deletes is rejected with `--if-absent`, whose purpose is that no exi
 | `--if-absent`, no key exists | 3.7 | 54,000 | 16, 19, 7 µs |
 | `--if-absent`, every key exists | 6.6 | 30,000 | 37, 33, 3 µs |
 
+On the same cores while they were quiet, two alternating runs took 4.6 and 3.4 s before, and 2.1 and 2.0 s after: about 96,000 rows/s.
+Up to 8% of the rows then got a degraded receipt, because the import saturates the replicas.
+
 The cores were the limit. 200,000 rows/s would need about 3 cores for the importer, 3 for the leader and 1.5 for each replica. That has not been measured.
 
 The commands of [the guide](../docs/guide/migration.md) were run against PostgreSQL 15, with 25,000 rows that had backslashes, line breaks and large numbers, and then updates, deletes and changed keys. Both tables had the same rows afterwards.
