@@ -29,8 +29,17 @@ Each cell is the worst 1 s p99 and the gap, in ms.
 
 The run with 2.24 had the most steal. The former slow start had 1.45, 1.37 and 1.87 in an earlier set, with 4 to 8% steal.
 
-**The last column did not improve.** A write cannot pass the calls of its own connection, and about a quarter of the connections have a second one in the backlog. Those amendments waited for the whole drain, which now ends later.
+**The last column did not improve.** A write cannot pass the calls of its own connection, and by calculation a quarter of the connections have a second one in the backlog. Those amendments waited for the whole drain, which now ends later.
 So the backlog is now sorted by session, and a new call passes it once its session has no call left in it.
+
+That final form was measured only scaled down: three nodes and one router on four cores of a shared machine, at 12,000 writes/s with 8,000 connections and 2 to 14% steal. The five runs of each build were consecutive, not alternated.
+
+| Build | Worst 1 s p99 over the gap | p99 of the first 100 ms over the gap |
+|---|---|---|
+| Slow start | 1.19, 1.15, 1.13, 1.33, 1.43 | 1.43, 1.39, 1.30, 1.53, 1.70 |
+| New calls first, sorted by session | 1.01, 1.41, 1.21, 1.15, 1.04 | 1.03, 1.57, 1.34, 1.27, 1.09 |
+
+The simulator rarely has 256 calls waiting. A build with a backlog from two calls on and a first window of one byte passed 300 seeds from 810,000,000.
 
 ## A cluster that is short of CPU
 
@@ -42,7 +51,7 @@ One earlier run, on the former store and with 10% steal, had refused 288,276 wri
 | The same, new calls first with 64 KiB | 287 / 188, and normal after 0.5 s |
 | 32 cores with 22% steal, a p50 of 565 ms; the former slow start | A worst window of 1.7 s, and no error in 6 s |
 
-In that earlier run the slowest requests spent most of their time reading rows, and the successor's cache was cold. So its capacity was probably below the load for those 20 s. That is a guess. With the value log those reads take 2 to 6 ms.
+In that earlier run the slowest requests spent most of their time reading rows, and the successor's cache was cold. So its capacity was probably below the load for those 20 s. That is a guess.
 
 ## The gap
 

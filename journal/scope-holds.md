@@ -17,7 +17,7 @@ The commit "Limit a scope's flapping per step instead of per replica" removed th
 
 ## Replays
 
-The traces are from nine nodes on four cores at 1,500 writes/s, under the former rule, with the fault proxy's faults. The machine was shared, so each row has its steal. No parameter was changed after they were replayed.
+The traces are from nine nodes on four cores at 1,500 writes/s, under the former rule, with the fault proxy's faults. The machine was shared, so each row has its steal. No parameter was chosen on them.
 Each cell has the strict receipts in percent, and the most transitions in a minute.
 
 | Trace | Steal, % | Timeouts alone | Former rule | One hold |
@@ -45,6 +45,24 @@ Synthetic traces of five nodes, 10 minutes each. The first five are `heldOutTrac
 | The same every 10 s | 97.9; 18 | 97.7; 18 | **20.6; 7** |
 | The same every 30 s | 99.3; 8 | 99.2; 9 | **80.7; 9** |
 | The same every 60 s | 99.6; 6 | 99.5; 6 | 96.7; 5 |
+
+## Real processes
+
+On the same nine nodes, the two pauses cost 1.3 s of strict receipts, at 0% steal. 1% loss on all nodes for 70 s caused one degrade and one restore, at 13% steal.
+
+Three nodes and one router on four shared cores took 5,000 writes/s while one replica had each of six faults for 2 s, twice each. No run had an error.
+
+| Fault | Worst 1 s p99, ms | p99 of the fault's first 100 ms |
+|---|---|---|
+| Pause | 80, 18 | 35, 24 |
+| Kill | 22, 19 | 25, 27 |
+| 50 ms of link delay | 22, 15 | 22, 24 |
+| 50 ms of disk delay | 23, 19 | 23, 23 |
+| A link of 200 KB/s | 22, 21 | 24, 24 |
+| 30 ms of delay in every other second | 17, 22 | 23, 24 |
+
+The window of 80 ms began a second before its fault, in the cluster's first run, at 7% steal. Each run used its own scope text, because a hold from the previous run would have hidden the fault's timeouts.
+These faults were not measured at 90,000 writes/s under this rule.
 
 ## What it costs
 
