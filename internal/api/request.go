@@ -81,49 +81,52 @@ type Author struct {
 }
 
 // Request is a client command within the limits above. Its byte slices are immutable.
+//
+// The leader's loop reads only the fields before ID of a typical write, and loads only their cache lines.
 type Request struct {
 	// Tag is chosen by the gateway and returned in the Response.
-	Tag          uint64
-	Kind         RequestKind
-	Consistency  Consistency
-	Reverse      bool
-	ID           RequestID
-	Scope        []byte // A name or scope text; empty selects the default.
-	Operations   []Operation
-	Table        []byte
-	Key, End     []byte
-	Limit        int // 1 to MaxRangeRows.
-	MaxStaleness time.Duration
-	Position     Position
-	Snapshot     *SnapshotRequest // Immutable; set if UsesSnapshot.
-	Query        *Query           // Immutable; set for KindQuery.
-	// Fields, unless nil, holds the JSON Pointers to which the front end reduces each row of the reply. It is not forwarded.
-	Fields [][]byte
+	Tag         uint64
+	Kind        RequestKind
+	Consistency Consistency
+	Reverse     bool
+	// CancelsID, chosen by the gateway, follows a provisional abort of a KindWrite. Unless another attempt has an
+	// outcome, the leader cancels the ID instead of executing the write. It needs ClusterVersion5.
+	CancelsID bool
+	// Origin, chosen by the gateway, is shared by its own attempts of one KindWrite, and tells them from the client's
+	// resends. It is 0 for a generated ID.
+	Origin uint32
+	// Session, chosen by the gateway, is shared by requests that must be sequenced in order; 0 if none.
+	Session uint64
 	// User is the authenticated user's name, or empty. With ID it is the request's identity.
-	User string
-	// Credential identifies the password that User gave, so that the leader can check the request against its own
-	// users. It is 0 in a request of the node itself, which needs no right.
-	Credential uint64
-	// Author, unless nil, is the client for whose command the node makes a request without a Credential. It is
-	// immutable.
-	Author *Author
+	User       string
+	Scope      []byte // A name or scope text; empty selects the default.
+	Operations []Operation
 	// Fingerprint is ComputeFingerprint of Operations, taken before their values were compressed.
 	Fingerprint uint64
 	// Since is a position that the client saw before its first attempt, or zero.
 	Since Position
 	// Contact, chosen by the gateway, is a position that the log had reached shortly before the request arrived.
 	Contact Position
-	// Origin, chosen by the gateway, is shared by its own attempts of one KindWrite, and tells them from the client's
-	// resends. It is 0 for a generated ID.
-	Origin uint32
-	// CancelsID, chosen by the gateway, follows a provisional abort of a KindWrite. Unless another attempt has an
-	// outcome, the leader cancels the ID instead of executing the write. It needs ClusterVersion5.
-	CancelsID bool
+
+	ID RequestID
+	// ReplyByteLimit, chosen by the gateway, bounds the reply of a read; 0 is no bound.
+	ReplyByteLimit int
+	Table          []byte
+	Key, End       []byte
+	Limit          int // 1 to MaxRangeRows.
+	MaxStaleness   time.Duration
+	Position       Position
+	Snapshot       *SnapshotRequest // Immutable; set if UsesSnapshot.
+	Query          *Query           // Immutable; set for KindQuery.
+	// Fields, unless nil, holds the JSON Pointers to which the front end reduces each row of the reply. It is not forwarded.
+	Fields [][]byte
+	// Credential identifies the password that User gave, so that the leader can check the request against its own
+	// users. It is 0 in a request of the node itself, which needs no right.
+	Credential uint64
+	// Author, unless nil, is the client for whose command the node makes a request without a Credential. It is
+	// immutable.
+	Author *Author
 	// FirstEpoch, chosen by the gateway, is the epoch of the first attempt of a KindWrite. It is 0 for a client's
 	// own ID, whose earlier attempts no node can know.
 	FirstEpoch uint64
-	// Session, chosen by the gateway, is shared by requests that must be sequenced in order; 0 if none.
-	Session uint64
-	// ReplyByteLimit, chosen by the gateway, bounds the reply of a read; 0 is no bound.
-	ReplyByteLimit int
 }

@@ -66,7 +66,7 @@ func (*constantStore) Get(_ api.TableID, key []byte, options storedvalue.ReadOpt
 	switch {
 	case key[0] == 's':
 		return storedvalue.Value{Found: true, Data: []byte("1000000")}, nil
-	case key[0] == 'n' && options.MemoryOnly:
+	case key[0] == 'n' && key[3] == 0 && options.MemoryOnly:
 		return storedvalue.Value{}, storage.ErrNotInMemory
 	default:
 		return storedvalue.Value{}, nil

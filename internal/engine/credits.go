@@ -24,17 +24,17 @@ type streamCredits struct {
 // sequencedMark says that the entries of the batches up to sequence are at or below lastIndex.
 type sequencedMark struct{ sequence, lastIndex uint64 }
 
-// observeRequests ignores the kinds that servers send by themselves.
-func (c *streamCredits) observeRequests(requests []api.Request) {
-	var previous *api.Request
+// listLoadUsers returns the user of each run of requests with the same one. It ignores the kinds that servers send by
+// themselves.
+func listLoadUsers(requests []api.Request) (users []string) {
 	for i := range requests {
 		request := &requests[i]
 		isLoad := request.Kind == api.KindWrite || request.Kind.IsRead()
-		if isLoad && (previous == nil || previous.User != request.User) {
-			c.ObserveRequest(request.User)
-			previous = request
+		if isLoad && (len(users) == 0 || users[len(users)-1] != request.User) {
+			users = append(users, request.User)
 		}
 	}
+	return users
 }
 
 func (c *streamCredits) updateReply(reply *forward.ReplyBatch, lastIndex, commitIndex uint64) {

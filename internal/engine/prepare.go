@@ -66,7 +66,10 @@ func (l *leader) publishPreparer() {
 }
 
 func newQueuedBatch(decoded *forward.RequestBatch, byteCount int) *queuedBatch {
-	return &queuedBatch{RequestBatch: *decoded, summary: summarizeRequests(decoded.Requests), bytes: byteCount}
+	return &queuedBatch{
+		RequestBatch: *decoded, summary: summarizeRequests(decoded.Requests), loadUsers: listLoadUsers(decoded.Requests),
+		bytes: byteCount,
+	}
 }
 
 func (e *Engine) receiveRequests(from api.NodeID, payload []byte) error {

@@ -72,6 +72,7 @@ type stream struct {
 type queuedBatch struct {
 	forward.RequestBatch
 	summary    requestSummary
+	loadUsers  []string
 	bytes      int
 	receivedAt host.Time
 	// opened replaces prepared, which may be nil.
@@ -101,7 +102,9 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	if len(batch.Requests) > 0 && batch.Requests[0].User != s.user {
 		s.user, s.otherUser = batch.Requests[0].User, s.user
 	}
-	s.credits.observeRequests(batch.Requests)
+	for _, user := range batch.loadUsers {
+		s.credits.ObserveRequest(user)
+	}
 	s.batches.PushBack(batch)
 	s.queuedBytes += batch.bytes
 	return true

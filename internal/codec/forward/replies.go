@@ -73,6 +73,9 @@ func EncodeReplies(batch *ReplyBatch) []byte {
 	return bytes.Clone(scratch)
 }
 
+// maxKeptResponseCount bounds the capacity that a small reply passes on to the next.
+const maxKeptResponseCount = 128
+
 var responsePool slicepool.Pool[api.Response]
 
 // TakeResponses returns a copy of batch that owns its first count responses and its Waiting. batch keeps the others.
@@ -86,8 +89,10 @@ func (batch *ReplyBatch) TakeResponses(count int) *ReplyBatch {
 		batch.Responses = rest
 		return taken
 	}
+	// Replies with a few reads alternate with replies that hold a frame's receipts, which must not regrow the array.
+	capacity := max(2*count, min(cap(batch.Responses), maxKeptResponseCount))
 	taken.Responses = batch.Responses[:count]
-	batch.Responses = append(responsePool.Get(2 * count)[:0], rest...)
+	batch.Responses = append(responsePool.Get(capacity)[:0], rest...)
 	clear(rest)
 	return taken
 }

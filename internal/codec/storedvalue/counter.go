@@ -10,8 +10,12 @@ const maxCounterDigits = 19
 
 // ParseCounter parses a stored form as a decimal int64. Unlike strconv, it copies no long value.
 func ParseCounter(stored []byte) (counter int64, isCounter bool) {
+	if len(stored) <= maxCounterDigits {
+		counter, err := strconv.ParseInt(string(stored), 10, 64)
+		return counter, err == nil
+	}
 	sign, digits := "", stored
-	if len(stored) > 0 && (stored[0] == '-' || stored[0] == '+') {
+	if stored[0] == '-' || stored[0] == '+' {
 		sign = string(stored[:1])
 		digits = stored[1:]
 	}

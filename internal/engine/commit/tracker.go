@@ -9,6 +9,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/cpucache"
 	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
@@ -18,6 +19,8 @@ const (
 	waitQueueIdleTimeout = time.Second
 	// maxWaitQueueTables bounds the sum of all wait queues' tables. One user may hold half.
 	maxWaitQueueTables = 2048
+	// metLookahead is how many writes ahead markMet loads. They have left the cache while they waited for the replicas.
+	metLookahead = 8
 )
 
 // Tracker resolves the transactions of one epoch. The leader calls it only while it holds the lease.
@@ -348,6 +351,9 @@ func (t *Tracker) acknowledgeQueues() {
 
 func (t *Tracker) markMet(l *waitQueue, metIndex uint64) {
 	for ; l.metCount < l.waiting.Len() && l.waiting.At(l.metCount).Index <= metIndex; l.metCount++ {
+		if next := l.metCount + metLookahead; next < l.waiting.Len() {
+			cpucache.Prefetch(l.waiting.At(next))
+		}
 		t.setMet(l.waiting.At(l.metCount))
 	}
 	for _, await := range l.awaits {

@@ -32,10 +32,10 @@ type Batch struct {
 
 	requests []prefetchedRequest
 	// keys backs the keys of requests.
-	keys []evaluate.Key
-	// hashes holds the hash of every key and request ID.
-	hashes  []uint64
+	keys    []evaluate.Key
 	catalog *catalog
+	// readyCount requests have left Prepare in stateReady.
+	readyCount int
 	// readPosition was applied before Prepare made its first read.
 	readPosition api.Position
 
@@ -57,7 +57,6 @@ func (b *Batch) Release() { b.isReleased = true }
 var (
 	requestPool slicepool.Pool[prefetchedRequest]
 	keyPool     slicepool.Pool[evaluate.Key]
-	hashPool    slicepool.Pool[uint64]
 )
 
 // CanRecycle reports whether no worker refers to the requests of a released batch.
@@ -68,10 +67,8 @@ func (b *Batch) CanRecycle() bool { return !b.IsReading() && !b.hasSplitJob }
 func (b *Batch) Recycle() {
 	requestPool.Put(b.requests)
 	keyPool.Put(b.keys)
-	hashPool.Put(b.hashes)
 	b.requests = nil
 	b.keys = nil
-	b.hashes = nil
 }
 
 // IsReleased reports whether the batch needs no further sequencing.
@@ -112,6 +109,9 @@ func (p *Preparer) Prepare(requests []api.Request) *Batch {
 			if r.transaction.HasDocuments() && readOwners(p.store, storedvalue.ReadOptions{MemoryOnly: true}, r) != nil {
 				r.state, r.needsOwners = stateReading, true // A worker repeats the read, and reports an error.
 			}
+		}
+		if r.state == stateReady {
+			batch.readyCount++
 		}
 	}
 	return batch
@@ -158,7 +158,6 @@ func newBatch(requests []api.Request, c *catalog) *Batch {
 		keyCount += max(len(requests[i].Operations), 1)
 	}
 	batch := &Batch{requests: requestPool.Get(len(requests)), keys: keyPool.Get(keyCount), catalog: c}
-	batch.hashes = hashPool.Get(keyCount + len(requests))[:0]
 	keys := batch.keys
 	for i := range requests {
 		r, count := &batch.requests[i], max(len(requests[i].Operations), 1)
@@ -169,12 +168,6 @@ func newBatch(requests []api.Request, c *catalog) *Batch {
 		r.planReads(c)
 		r.checks.evaluate(c, r)
 		r.markReadyIfRead()
-		if r.needsRecord {
-			batch.hashes = append(batch.hashes, r.keyHash)
-		}
-		for j := range r.keys {
-			batch.hashes = append(batch.hashes, r.keys[j].Hash)
-		}
 	}
 	return batch
 }

@@ -14,9 +14,12 @@ import (
 type catalogChecks struct {
 	catalog     *catalog
 	accessError *api.Error
-	// The remaining fields belong to a write. writtenTables lacks the tables that tableError reports as unknown.
-	tableError, fenceError, dictionaryError *api.Error
-	writtenTables                           []*table
+	// tableError reports an unknown table. readTable is set for a read without it.
+	tableError *api.Error
+	readTable  *table
+	// The remaining fields belong to a write. writtenTables lacks the unknown tables.
+	fenceError, dictionaryError *api.Error
+	writtenTables               []*table
 	// mayBeOrphan says that an earlier attempt under a client's ID may be among the writes that a fence waits for.
 	mayBeOrphan bool
 	// tableArray backs writtenTables for most writes.
@@ -32,6 +35,8 @@ func (c *catalogChecks) evaluate(current *catalog, r *prefetchedRequest) {
 		c.fenceError, c.tableError = c.resolveTables(r)
 		c.checkDroppedTables(r)
 		c.dictionaryError = c.checkDictionaries(r)
+	} else if r.Kind.IsRead() {
+		c.readTable, c.tableError = current.resolve(r.Table, r.keys[0].Table)
 	}
 }
 

@@ -50,7 +50,7 @@ func (s *Sequencer) answerAppliedOutcome(r *prefetchedRequest, response *api.Res
 
 // answerKnownID reports whether r's ID already decides the reply, which is then either err or on its way.
 func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope) (isKnown bool, err *api.Error) {
-	record, write := &r.record, s.findAttempt(r)
+	record, write := r.record, s.findAttempt(r)
 	conflict, cancellation := s.outcomes.conflicts[conflictKey{r.key, r.Fingerprint}], s.outcomes.cancellations[r.key]
 	isWriteLive := s.observe(write)
 	switch {
@@ -144,7 +144,7 @@ func (s *Sequencer) isKnownAborted(record *storage.RequestRecord) bool {
 // distinction.
 func (s *Sequencer) describeRefusal(r *prefetchedRequest, refusal *api.Error) *api.Error {
 	write := s.findAttempt(r)
-	if s.caller.NeedsFinalError || isUnresolved(write) || (write == nil && !s.isKnownAborted(&r.record)) {
+	if s.caller.NeedsFinalError || isUnresolved(write) || (write == nil && !s.isKnownAborted(r.record)) {
 		return refusal
 	}
 	return api.Errorf(api.CodeAborted, "the write was aborted, and is not admitted again: %s", refusal.Message)
@@ -200,7 +200,7 @@ func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 		response = &api.Response{Outcome: api.OutcomeConflict}
 	case isUnresolved(conflict):
 		response = &api.Response{Outcome: api.OutcomePending}
-	case write != nil || s.isKnownAborted(&r.record):
+	case write != nil || s.isKnownAborted(r.record):
 		response = &api.Response{Outcome: api.OutcomeAborted}
 	default:
 		response = &api.Response{Outcome: api.OutcomeNotFound}

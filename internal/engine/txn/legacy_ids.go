@@ -2,7 +2,6 @@ package txn
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/storage"
 )
 
 // Release 0.1 recorded a write under its ID alone, without a user or a fingerprint. Such a record may be of any request
@@ -26,6 +25,6 @@ func (s *Sequencer) checkLegacyRecord(r *prefetchedRequest) *api.Error {
 	if s.findAttempt(r) == nil && s.state.History.FindSharedIndex(r.Since) < r.record.Index {
 		return newLegacyIDError(r.record.Version)
 	}
-	r.record = storage.RequestRecord{}
+	r.record = absentRecord
 	return nil
 }

@@ -16,8 +16,6 @@ const overlayBytesPerBucket = 1024
 type linkTable struct {
 	// buckets holds the newest link of each list. Its length is a power of two.
 	buckets []*keyLink
-	// loadedCount keeps the compiler from removing the loads of loadBuckets.
-	loadedCount int
 }
 
 // keyLink is an element of the list, in index order, of the written keys and request IDs that share a bucket.
@@ -37,17 +35,6 @@ func newLinkTable(maxOverlayBytes int) linkTable {
 
 func (t *linkTable) getBucket(hash uint64) **keyLink {
 	return &t.buckets[hash&uint64(len(t.buckets)-1)]
-}
-
-// loadBuckets brings buckets into the cache. These misses overlap, and those of one lookup after another would not.
-func (t *linkTable) loadBuckets(hashes []uint64) {
-	count := 0
-	for _, hash := range hashes {
-		if *t.getBucket(hash) != nil {
-			count++
-		}
-	}
-	t.loadedCount = count
 }
 
 func (t *linkTable) insertLink(link *keyLink, owner *pendingWrite) {

@@ -219,6 +219,7 @@ func (o *overlay) evict(appliedIndex, storedIndex uint64) {
 		o.runs.PopFront()
 	}
 	for o.writes.Len() > 0 && o.writes.Front().Index <= storedIndex {
+		o.warmEvictions()
 		switch pending := o.writes.PopFront(); {
 		case pending.IsSuspended(): // releaseSuspended removes it.
 		case pending.State == commit.Aborted:

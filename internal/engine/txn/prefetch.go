@@ -47,6 +47,9 @@ type rowCollector struct {
 
 // Prefetch assigns the reads that an open batch still needs to jobs. Call AdvanceReads after it.
 func (s *Sequencer) Prefetch(batch *Batch) {
+	if batch.readyCount == len(batch.requests) {
+		return
+	}
 	var queries readJob
 	for i := range batch.requests {
 		if r := &batch.requests[i]; r.state == stateReading {

@@ -42,12 +42,15 @@ func (s *Sequencer) Admit(now host.Time, q *Queue, batch *Batch, operationBudget
 	s.prepareSequencing(now)
 	if batch.queue == nil {
 		batch.queue = q
-		s.overlay.links.loadBuckets(batch.hashes)
+		for offset := -requestLookahead; offset < 0; offset++ {
+			s.overlay.warmRequests(batch.requests, offset)
+		}
 	}
 	for ; batch.admittedCount < len(batch.requests); batch.admittedCount++ {
 		if *operationBudget <= 0 {
 			return false
 		}
+		s.overlay.warmRequests(batch.requests, batch.admittedCount)
 		r := &batch.requests[batch.admittedCount]
 		switch last := q.lastWaiting[r.Session]; {
 		case last != nil:

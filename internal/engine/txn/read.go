@@ -28,11 +28,10 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 	if r.requiredByteLimit > 0 {
 		return nil
 	}
-	key := &r.keys[0]
-	t, err := s.catalog.resolve(r.Table, key.Table)
-	if err != nil {
-		return err
+	if r.checks.tableError != nil {
+		return r.checks.tableError
 	}
+	key, t := &r.keys[0], r.checks.readTable
 	if r.Kind == api.KindQuery {
 		if tables, err := storeread.ResolveTables(s.state, t.Table, r.Request); err != nil {
 			return err

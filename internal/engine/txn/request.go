@@ -70,11 +70,15 @@ type prefetchedRequest struct {
 	needsRecord bool
 	// needsOwners says that Prepare has left only the reads of unique entries.
 	needsOwners bool
-	record      storage.RequestRecord
-	lostRows    []lostRow
+	// record is immutable, and absentRecord unless a read has found one.
+	record   *storage.RequestRecord
+	lostRows []lostRow
 	// query is set for a request that reads more than keys and its record.
 	*query
 }
+
+// absentRecord is shared by the requests with a new ID, so that the sequencer finds it in its cache.
+var absentRecord = new(storage.RequestRecord)
 
 // query holds the reads of a RANGE or a QUERY, or of a request that names a position, a snapshot, a tombstone or lost IDs.
 type query struct {
@@ -98,6 +102,7 @@ type query struct {
 }
 
 func (r *prefetchedRequest) planReads(c *catalog) {
+	r.record = absentRecord
 	if r.ID != (api.RequestID{}) {
 		r.key = r.DeriveKey()
 		r.needsRecord = true
@@ -189,6 +194,13 @@ func (r *prefetchedRequest) setValue(key *evaluate.Key, value storedvalue.Value)
 	}
 }
 
+func (r *prefetchedRequest) setRecord(record storage.RequestRecord) {
+	r.record = absentRecord
+	if record.Found {
+		r.record = new(record)
+	}
+}
+
 // readRecord reads the record and the lost rows, if r still needs them. source has only Spilled or MemoryOnly set. With
 // the latter, they remain unread unless memory serves them all.
 func readRecord(store storage.Store, r *prefetchedRequest, source storedvalue.ReadOptions) error {
@@ -205,7 +217,7 @@ func readRecord(store storage.Store, r *prefetchedRequest, source storedvalue.Re
 		return nil
 	}
 	if err == nil {
-		r.record = record
+		r.setRecord(record)
 		r.needsRecord = false
 	}
 	return err

@@ -58,7 +58,7 @@ func (s *Sequencer) isUnusedID(r *prefetchedRequest, table api.TableID) bool {
 
 // isReport reports whether r, a write, stores rows of a list whose IDs are flagged.
 func (r *prefetchedRequest) isReport(c *catalog) bool {
-	return len(r.Operations) > 0 && slices.Contains(c.flaggedTables, r.keys[0].Table)
+	return len(c.flaggedTables) > 0 && len(r.Operations) > 0 && slices.Contains(c.flaggedTables, r.keys[0].Table)
 }
 
 // deriveReportedKey returns the api.Request.DeriveKey of the ID that rowKey lists, or zero for another kind of row.

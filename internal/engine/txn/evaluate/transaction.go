@@ -161,6 +161,14 @@ func (t *Transaction) getWrite(offset int) *logentry.Write {
 	return &t.entry.Writes[t.GetWriteOffset(offset)]
 }
 
+// ListEvaluatedOperations returns the operations that Evaluate visits: all or none.
+func (t *Transaction) ListEvaluatedOperations() []api.Operation {
+	if t.isStatic {
+		return nil
+	}
+	return t.operations
+}
+
 // Evaluate sets the entry's Writes and Results, or returns the conflict of the first operation that fails. It also
 // returns the number of TTLs that it has computed. A repeated call replaces the result of the earlier one.
 func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict *logentry.Conflict) {
