@@ -50,9 +50,6 @@ type Loop struct {
 	config Config
 	pools  [host.QueueCount]workerPool
 	alarm  *alarm.Alarm
-	// isLogPrompt says that the last task of host.QueueLog took less than maxBorrowedTime.
-	isLogPrompt atomic.Bool
-	logSignal   *alarm.Signal
 	// wakeup passes the ownership to the loop's own goroutine.
 	wakeup     chan struct{}
 	goroutines sync.WaitGroup
@@ -83,23 +80,14 @@ func New(config Config) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	logSignal, err := alarm.NewSignal()
-	if err != nil {
-		deadlineAlarm.Close()
-		return nil, err
-	}
 	config.Clock = cmp.Or(config.Clock, new(Clock))
-	l := &Loop{config: config, alarm: deadlineAlarm, logSignal: logSignal, wakeup: make(chan struct{}, 1)}
+	l := &Loop{config: config, alarm: deadlineAlarm, wakeup: make(chan struct{}, 1)}
 	l.drained.L = &l.mutex
 	for queue := range host.QueueCount {
 		l.pools[queue].limit = workerLimits[queue]
 		l.pools[queue].wakeLoop, l.pools[queue].runLoop = l.wakeForPending, l.RunPending
 		l.pools[queue].runTask = func(t task) {
-			start := l.Now()
 			config.RunWork(queue, t.work)
-			if queue == host.QueueLog {
-				l.isLogPrompt.Store(l.Now()-start < maxBorrowedTime)
-			}
 			if t.done != nil {
 				l.queueCall(t.done)
 			}
@@ -116,7 +104,6 @@ func (l *Loop) Start(machine host.Machine) {
 	}
 	l.goroutines.Go(l.runOwnGoroutine)
 	l.goroutines.Go(l.watchAlarm)
-	l.goroutines.Go(l.watchLogSignal)
 }
 
 // Stop makes the loop discard its events, its output and the work that has not started. It does not block.
@@ -136,7 +123,6 @@ func (l *Loop) Stop() {
 func (l *Loop) Close() {
 	l.Stop()
 	l.alarm.Close()
-	l.logSignal.Close()
 	l.goroutines.Wait()
 	for queue := range l.pools {
 		l.pools[queue].workers.Wait()
@@ -244,13 +230,7 @@ func (l *Loop) GetNetworkBacklog(to api.NodeID, channel host.Channel) int {
 }
 
 // Run implements host.Host.
-func (l *Loop) Run(queue host.Queue, work, done func()) {
-	if queue == host.QueueLog {
-		l.runLogTask(task{work, done})
-	} else {
-		l.pools[queue].submitTask(task{work, done})
-	}
-}
+func (l *Loop) Run(queue host.Queue, work, done func()) { l.pools[queue].submitTask(task{work, done}) }
 
 // Fail implements host.Host. The machine receives no further call.
 func (l *Loop) Fail(err error) {

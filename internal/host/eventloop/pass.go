@@ -40,8 +40,6 @@ type ownerState struct {
 	isDue bool
 	// directSendCount is how many more messages Send writes itself.
 	directSendCount int
-	// isBorrowed says that the pass is one of RunPending. hasQueuedWrite says that it has left a task to logSignal.
-	isBorrowed, hasQueuedWrite bool
 }
 
 // runOwnGoroutine is the owner at first, and after each wakeup.
@@ -71,9 +69,7 @@ func (l *Loop) RunPending() {
 	}
 	start := l.Now()
 	for {
-		l.owner.isBorrowed = true
 		end := l.runPass()
-		l.owner.isBorrowed = false
 		if l.releaseIfIdle() {
 			return
 		}
@@ -118,7 +114,6 @@ func (l *Loop) needsPassLocked() bool {
 // runPass returns the time of its end.
 func (l *Loop) runPass() host.Time {
 	o := &l.owner
-	l.startQueuedWrite()
 	l.takeEvents()
 	start := l.Now()
 	for i := 0; i < len(o.events) && !l.isStopped.Load(); i++ {

@@ -38,45 +38,10 @@ func (p *workerPool) submitTask(t task) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.tasks.PushBack(t)
-	p.startWorkerLocked()
-}
-
-// queueTask leaves t to a later startWorker or runQueued, or to a worker that is active.
-func (p *workerPool) queueTask(t task) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.tasks.PushBack(t)
-}
-
-func (p *workerPool) startWorker() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.startWorkerLocked()
-}
-
-// runQueued is startWorker with the caller as the worker.
-func (p *workerPool) runQueued() {
-	p.mutex.Lock()
-	isActive := p.activateLocked()
-	p.mutex.Unlock()
-	if isActive {
-		p.runTasks()
-	}
-}
-
-// activateLocked counts one more active goroutine, if a task may start.
-func (p *workerPool) activateLocked() bool {
-	if p.tasks.Len() == 0 || p.activeCount == p.limit || p.isClosed {
-		return false
-	}
-	p.activeCount++
-	return true
-}
-
-func (p *workerPool) startWorkerLocked() {
-	if !p.activateLocked() {
+	if p.activeCount == p.limit || p.isClosed {
 		return
 	}
+	p.activeCount++
 	if last := len(p.idle) - 1; last >= 0 {
 		p.idle[last] <- struct{}{}
 		p.idle = p.idle[:last]
@@ -88,20 +53,15 @@ func (p *workerPool) startWorkerLocked() {
 func (p *workerPool) runWorker() {
 	wakeup := make(chan struct{}, 1)
 	for isActive := true; isActive; isActive = p.waitUntilActive(wakeup) {
-		p.runTasks()
-	}
-}
-
-// runTasks returns once the caller is inactive.
-func (p *workerPool) runTasks() {
-	next, hasNext := p.takeTask()
-	for hasNext {
-		p.runTask(next)
-		next, hasNext = p.takeTask()
-		if hasNext {
-			p.wakeLoop()
-		} else {
-			p.runLoop()
+		next, hasNext := p.takeTask()
+		for hasNext {
+			p.runTask(next)
+			next, hasNext = p.takeTask()
+			if hasNext {
+				p.wakeLoop()
+			} else {
+				p.runLoop()
+			}
 		}
 	}
 }
