@@ -82,6 +82,8 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [One rule for batches](batching-rule.md) | Why one batch in flight lost to four; what 200 routers need; why the windows stay |
 | [Direct replies](direct-replies.md) | A writer for each router's link, parked streams, and frames encoded outside the loop |
 | [Reads by frames](reads-by-frames.md) | A confirmed frame replaces the query for a read's epoch |
+| [The sequencer's cache misses](sequencer-cache-misses.md) | A pipeline of prefetches, whose gain shows only in a whole cluster |
+| [A log write without a wake-up](log-write-without-wakeup.md) | Profiles of the leader and a replica at 90,000 writes/s, and five options that were not kept |
 | [The leader's loop](leader-loop.md) | Batches are prepared where they arrive, which halves the loop's time per write |
 | [Value compression](value-compression.md) | Once per value, at the gateway, with trained dictionaries |
 | [Small values](small-value-encoder.md) | A Zstandard encoder with a small hash table and fixed entropy tables |

@@ -7,8 +7,8 @@ import (
 	"github.com/tervola/quorate/internal/base/cpucache"
 )
 
-// Another core has prepared each request, and a write has left the cache long before its eviction. Half of the sequencer's
-// time was therefore spent on one cache miss after another. The functions here start those loads a few requests early.
+// Another core has prepared each request, and a write has left the cache long before its eviction. The sequencer would
+// therefore wait for one cache miss after another. The functions here start those loads a few requests early.
 // An address often comes from memory that must be loaded first, so each loop is a pipeline: a stage reads only what the
 // stage before it has asked for. They change no state. See journal/sequencer-cache-misses.md.
 
