@@ -60,6 +60,9 @@ Both had elections. A profiled node got 0.4 cores, and spent 60% of that on read
 | `TestScrubberRepairsARunningNode` damages a value file instead of a blob file | No test now repairs a blob file on a running node. The store's tests still detect that damage in the old format |
 | `TestDefaultSizesFitASmallMachine` became `TestSharesLeaveAQuarterOfEveryBudget` | The bound rose from a quarter to three quarters, but now includes the heap and the indexes. It checks only arithmetic, which is how F566 passed |
 
+The tests of `kvstore` took 2 min 3 s, or 90 s of CPU time. With `-race -short` they passed in 11 min 20 s, or 21 min of CPU time, of which the new test ran for 4 min beside others.
+That is after the slow tests that select their own format stopped running a second time with the old one.
+
 ## Left
 
 - A replica at 93% of 400 MiB maps its next filter of 26 MiB at once, and reached 406 MiB before it paused. A control group of that size would have killed it. From about 1 GiB on, the step fits by calculation.
