@@ -109,6 +109,7 @@ func TestRecurringStallsOfTheSameReplicasCauseFewTransitions(t *testing.T) {
 		recorded.timeout = test.timeout
 		result := recorded.replay(t, PolicyPredictive)
 		assert.LessOrEqual(t, len(result.selectSpan(0, 2*time.Minute).listTransitions()), test.maxCount, test)
+		assert.LessOrEqual(t, transitions.CountPeakPerMinute(result.listTransitions()), test.maxCount, test)
 	}
 }
 

@@ -72,14 +72,32 @@ func TestRareShortStallsCauseNoHold(t *testing.T) {
 	assert.Less(t, tr.degradedTime, stalledTime)
 }
 
+// This expected failure asserts the wrong behaviour in journal/bugs/f584-rare-stalls-hold-a-scope.md.
+// Correct: the degraded time is below the stalled time.
+func TestKnownBugF584LongStallsOfDifferentReplicasCauseAHold(t *testing.T) {
+	tr := newHealthyTrace(t, strictText)
+	var stalledTime time.Duration
+	for count := 0; tr.elapsed < 3*time.Minute; count++ {
+		node := count + 1
+		if count >= 2 {
+			node = 1 + tr.random.IntN(nodeCount-1)
+		}
+		stall := tr.drawDuration(150*ms, 300*ms)
+		stalledTime += stall
+		tr.advanceTime(10*time.Second, tr.pauseNodes(1<<node, stall))
+	}
+	t.Logf("degradedTime=%v stalledTime=%v", tr.degradedTime, stalledTime)
+	assert.Greater(t, tr.degradedTime, stalledTime)
+}
+
 // See journal/bugs/f170-several-replicas-flap.md.
 func TestStallsOfSeveralReplicasInTurnCauseFewTransitions(t *testing.T) {
 	for stallingCount := 2; stallingCount < nodeCount; stallingCount++ {
-		for _, interval := range []time.Duration{1500 * ms, 6 * time.Second, 10 * time.Second} {
+		for _, interval := range []time.Duration{1500 * ms, 6 * time.Second, 7 * time.Second, 10 * time.Second} {
 			t.Run(fmt.Sprint(stallingCount, interval), func(t *testing.T) {
 				t.Parallel()
 				tr := newHealthyTrace(t, strictText)
-				for count := 0; tr.elapsed < 2*time.Minute; count++ {
+				for count := 0; tr.elapsed < 5*time.Minute; count++ {
 					tr.advanceTime(interval, tr.pauseNodes(1<<(1+count%stallingCount), 450*ms))
 				}
 				assert.LessOrEqual(t, len(tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()), 4)

@@ -286,8 +286,11 @@ func TestNewerFormatIsNotTreatedAsDamage(t *testing.T) {
 
 func TestNewerFrameFormatIsNotTreatedAsDamage(t *testing.T) {
 	options, frames := getTestOptions(vfs.NewMem()), makeFrames(newRandom(1), api.Position{Epoch: 1}, 1, 10)
+	// An index entry selects the latest format, so the test uses the first version that this release lacks.
+	indexEntry := &logentry.Entry{Writes: []logentry.Write{{IsIndexEntry: true}}}
+	frames[0] = logentry.EncodeFrame(frames[0].Header, []*logentry.Entry{indexEntry}, logentry.CompressionNone)
 	log, data := openLog(t, "log", options), frames[0].Data
-	data[8] = math.MaxUint8 // The frame's format version.
+	data[8]++
 	binary.LittleEndian.PutUint32(data[4:], crc32.Checksum(data[8:], crc32.MakeTable(crc32.Castagnoli)))
 	require.NoError(t, errors.Join(log.Append(frames), log.Close()))
 	_, err := Open("log", options)

@@ -51,13 +51,16 @@ func TestTrustedClocksAvoidTheRoundTripBetweenGroups(t *testing.T) {
 				s.runFor(3 * time.Second)
 				s.measureMedianLatency(scopeName)
 				for range 50 {
-					for _, request := range []api.Request{newWrite(scopeName, newPut("bookings", "k", "1")), newGet("bookings", "k")} {
+					for _, request := range []api.Request{
+						newWrite(scopeName, newPut("bookings", "k", "1")), newGet("bookings", "k"), newStaleGet("k", time.Second),
+					} {
 						c := s.startCall("a1", request)
 						s.requireSuccess(c)
 						require.Less(t, c.completedAt-c.invokedAt, 4*time.Millisecond)
 						s.runFor(61 * time.Millisecond)
 					}
 				}
+				require.EqualValues(t, 1, s.state.Epoch)
 			})
 		}
 	}
