@@ -4,6 +4,7 @@ package stockclients
 
 import (
 	"crypto/rand"
+	"log"
 	"os"
 	"testing"
 
@@ -13,6 +14,14 @@ import (
 )
 
 var address, user, password = os.Getenv("QUORATE_ADDRESS"), os.Getenv("QUORATE_USER"), os.Getenv("QUORATE_PASSWORD")
+
+// Without an address, the libraries would connect to whichever server has Redis's default port.
+func TestMain(m *testing.M) {
+	if address == "" {
+		log.Fatal(`QUORATE_ADDRESS is empty; start these tests with the script "run"`)
+	}
+	m.Run()
+}
 
 func checkCommands(t *testing.T, runCommand func(arguments ...string) (any, error), nullErr error) {
 	key := rand.Text()
