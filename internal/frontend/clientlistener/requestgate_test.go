@@ -46,6 +46,7 @@ func TestReadRequestWaitsForAWholeRequest(t *testing.T) {
 func FuzzReadRequest(f *testing.F) {
 	f.Add([]byte("POST / HTTP/1.1\r\nHost: h\r\n folded\r\nContent-Length: 2\r\n\r\nabc"))
 	f.Add([]byte("GET / HTTP/1.0\n\r\n"))
+	f.Add([]byte("POST /v1/put HTTP/1.1\r\nContent-Length: 500\r\n\r\n" + strings.Repeat("x", 500)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		data, err := readRequest(iotest.HalfReader(bytes.NewReader(input)), testRequestBytes)
 		if err != nil {
@@ -53,10 +54,15 @@ func FuzzReadRequest(f *testing.F) {
 		}
 		require.True(t, bytes.HasPrefix(input, data))
 		require.LessOrEqual(t, len(data), testRequestBytes)
-		source := io.MultiReader(bytes.NewReader(data), iotest.ErrReader(iotest.ErrTimeout))
-		request, err := http.ReadRequest(bufio.NewReader(source))
+		source := bufio.NewReader(io.MultiReader(bytes.NewReader(data), iotest.ErrReader(iotest.ErrTimeout)))
+		request, err := http.ReadRequest(source)
 		require.NotErrorIs(t, err, iotest.ErrTimeout)
-		if err == nil && !IsAPIRequest(request) {
+		if err != nil {
+			return
+		}
+		maxBodyBytes := int64(testRequestBytes - len(data) + source.Buffered())
+		canBodyWait := request.ContentLength >= 0 && request.ContentLength <= maxBodyBytes && request.Header.Get("Expect") == ""
+		if canBodyWait || !IsAPIRequest(request) {
 			_, err = io.Copy(io.Discard, request.Body)
 			require.NoError(t, err)
 		}
