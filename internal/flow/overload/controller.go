@@ -71,9 +71,9 @@ type Controller struct {
 	// shares maps a user to its *Share, of which activeShareCount have a backlog.
 	shares           sync.Map
 	activeShareCount atomic.Int64
-	// isShedding and isCongested say that any share is.
-	isShedding, isCongested atomic.Bool
-	isMemoryExhausted       atomic.Bool
+	// isShedding, isCongested and isTimingOut say that any share is.
+	isShedding, isCongested, isTimingOut atomic.Bool
+	isMemoryExhausted                    atomic.Bool
 
 	// submitted holds the tickets from TrySubmit until they retire.
 	submitted ticketList
@@ -98,6 +98,10 @@ func (c *Controller) IsShedding() bool { return c.isShedding.Load() }
 
 // IsCongested reports whether any user is shed, or has a backlog of longDelay.
 func (c *Controller) IsCongested() bool { return c.isCongested.Load() }
+
+// MustPaceConnections reports whether new connections must take turns. Refusals alone do not show that: they end as soon
+// as the pacing works, and the clients that it has kept out would then all return at once, and time out again.
+func (c *Controller) MustPaceConnections() bool { return c.IsShedding() || c.isTimingOut.Load() }
 
 // SetMemoryExhausted says whether exhaustedMemoryBacklog replaces MaxBytes.
 func (c *Controller) SetMemoryExhausted(isExhausted bool) { c.isMemoryExhausted.Store(isExhausted) }
@@ -135,20 +139,22 @@ func (c *Controller) Advance(now host.Time, upstream Upstream) (deadline host.Ti
 		c.submitted.first.Retire()
 	}
 	c.isBusy = c.GetBacklog() != 0 || c.IsCongested()
-	if !c.isBusy {
+	if !c.isBusy && !c.isTimingOut.Load() {
 		return math.MaxInt64
 	}
 	return c.sampledAt + sampleInterval
 }
 
 func (c *Controller) sampleShares(now host.Time) {
-	var isShedding, isCongested bool
+	var isShedding, isCongested, isTimingOut bool
 	for _, value := range c.shares.Range {
 		s := value.(*Share)
 		s.takeSample(now)
 		isShedding = isShedding || now < s.refusesUntil || s.shedder.isActive()
 		isCongested = isCongested || s.backlog.Load() > s.getLongBacklog()
+		isTimingOut = isTimingOut || s.timeouts.isActive(now)
 	}
+	c.isTimingOut.Store(isTimingOut)
 	c.isShedding.Store(isShedding)
 	c.isCongested.Store(isShedding || isCongested)
 	c.sampledAt = now

@@ -398,3 +398,34 @@ func TestSheddingEndsWhenTheCapacityReturns(t *testing.T) {
 		}
 	}
 }
+
+// F464: the pacing ended with the refusals, so the clients that it had kept out returned at once, and timed out again.
+func TestConnectionsArePacedForAsLongAsClientsTimeOut(t *testing.T) {
+	const timeout = 250 * ms
+	var c Controller
+	now := time.Hour
+	mustPaceAfter := func(delay time.Duration) bool {
+		now += delay
+		c.Advance(now, Upstream{})
+		assert.False(t, c.IsShedding())
+		return c.MustPaceConnections()
+	}
+	abandonRequests := func() {
+		for range minAbandonedCount {
+			ticket := c.GetShare("").Admit(now, &api.Request{Kind: api.KindWrite}, 0, false)
+			ticket.MarkFirstRequest()
+			ticket.ObserveInputEnd(now+timeout, 1)
+			ticket.Release(nil)
+		}
+	}
+	assert.False(t, mustPaceAfter(0))
+	abandonRequests()
+	assert.True(t, mustPaceAfter(timeout))
+	assert.False(t, mustPaceAfter(2*longDelay), "a process that exits resends nothing")
+
+	abandonRequests()
+	assert.True(t, mustPaceAfter(timeout))
+	abandonRequests()
+	assert.True(t, mustPaceAfter(10*time.Second))
+	assert.False(t, mustPaceAfter(time.Minute))
+}

@@ -62,10 +62,7 @@ func (c *abandonmentCounter) addConnection(now host.Time, oldest *Ticket, pendin
 
 // MarkFirstRequest follows the Admit of a connection's first request. Directly after a mass abandonment, that counts as
 // a resend.
-func (t *Ticket) MarkFirstRequest() {
-	abandonedAt := host.Time(t.Share.timeouts.abandonedAt.Load())
-	t.isResend = abandonedAt != 0 && t.StartedAt-abandonedAt <= longDelay
-}
+func (t *Ticket) MarkFirstRequest() { t.isResend = t.Share.timeouts.followsAbandonment(t.StartedAt) }
 
 // ObserveInputEnd follows the end of a connection's input at endedAt. The connection has pendingCount unanswered
 // requests, of which this is the oldest.
@@ -94,6 +91,16 @@ func (t *Ticket) IsUserTimingOut() bool {
 	}
 	e := &t.Share.timeouts
 	return e.ageLimit != 0 || int64(t.StartedAt) < e.abandonedAt.Load()
+}
+
+// isActive reports whether the user has an age limit, or its clients are due to resend after a mass abandonment.
+func (e *timeoutEstimate) isActive(now host.Time) bool {
+	return e.getAgeLimit(now) < MaxAge || e.followsAbandonment(now)
+}
+
+func (e *timeoutEstimate) followsAbandonment(now host.Time) bool {
+	abandonedAt := host.Time(e.abandonedAt.Load())
+	return abandonedAt != 0 && now-abandonedAt <= longDelay
 }
 
 func (e *timeoutEstimate) getAgeLimit(now host.Time) time.Duration {

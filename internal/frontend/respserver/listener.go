@@ -99,8 +99,8 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 		}
 		s.registry.startGroup.Add(1)
 		// Clients that time out dial again, and even a connection without TLS costs as much as several requests. While
-		// requests are refused, it takes its turn like a handshake, so the established connections keep their CPU time.
-		if tlsConfig == nil && !s.service.IsShedding() {
+		// that happens, or requests are refused, it takes its turn like a handshake, so the others keep their CPU time.
+		if tlsConfig == nil && !s.service.MustPaceConnections() {
 			go s.startConnection(tcp.Context, tcp, nil)
 			continue
 		}

@@ -108,6 +108,9 @@ func (a *Admission) GetLastCallTime() host.Time { return a.admittedAt }
 // IsShedding reports whether requests are being refused for overload.
 func (s *Service) IsShedding() bool { return s.overload.IsShedding() }
 
+// MustPaceConnections calls overload.Controller.MustPaceConnections.
+func (s *Service) MustPaceConnections() bool { return s.overload.MustPaceConnections() }
+
 func (s *Service) advanceOverload() (deadline host.Time) {
 	wasShedding := s.overload.IsShedding()
 	s.stats.Stats = s.backend.GetStats()
