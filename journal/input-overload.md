@@ -85,4 +85,4 @@ The final build, 29655544, on a quiet machine with five cores for the generators
 | | Final | 22, 25, 22 | 108, 87, 135 | 0.8, 0.6, 0.4 | 424, 419, 424 |
 | Pools of 50 | Final | 27 | 131 | 6.1 | 224 |
 
-So the targets of 90%, 3 s and 500 MiB are missed by one run with TLS, and by the pools' recovery. A pool also has its own queue, of up to 3.5 s, to work off. **One shape has become worse:** see [F464](bugs/f464-short-timeouts-at-a-node.md).
+So the targets of 90%, 3 s and 500 MiB are missed by one run with TLS, and by the pools' recovery. A pool also has its own queue, of up to 3.5 s, to work off. One shape seemed to have become worse, but has not at equal load: see [F464](bugs/f464-short-timeouts-at-a-node.md).

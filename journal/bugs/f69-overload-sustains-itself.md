@@ -27,6 +27,6 @@ Those marked * were on a machine with 50% steal, and before the pacing.
 | go-redis, large transactions at a node | 1 | 9*, 1 |
 
 **Still open.** With go-redis, 6,000 TLS connections recover no sooner than before, although at a load that is a fifth to two fifths higher, since the measured capacity rose. One core opens 1,200 connections a second, and the
-load leaves it 30%, so they cannot all return within 5 s. Only answering before the first timeout would avoid the handshakes, and no protocol tells the server that timeout. The third row has since proved to be a regression, [F464](f464-short-timeouts-at-a-node.md).
+load leaves it 30%, so they cannot all return within 5 s. Only answering before the first timeout would avoid the handshakes, and no protocol tells the server that timeout. The third row is open too, and [F464](f464-short-timeouts-at-a-node.md) has its measurements.
 
 **Test.** The third row is the expected failure of `tests/knownbugs/run`. The first no longer shows the bug, and depends on the machine's speed, so it is a benchmark now. The regression tests are those of [F310](f310-overload-stops-all-writes.md).
