@@ -7,12 +7,14 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/storage/archive"
+	"github.com/tervola/quorate/internal/storage/encryption"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
 // ArchiveCommand is `quorate archive`.
 type ArchiveCommand struct {
-	Output          string `required:"" placeholder:"LOCATION" help:"A directory or s3://BUCKET/PREFIX that is empty, or holds this cluster's archive."`
+	Output string `required:"" placeholder:"LOCATION" help:"A directory or s3://BUCKET/PREFIX that is empty, or holds this cluster's archive."`
+	RecipientFlag
 	ConnectionFlags `group:"Connection flags"`
 }
 
@@ -20,6 +22,9 @@ type ArchiveCommand struct {
 func (c *ArchiveCommand) Run(ctx context.Context) error {
 	output, err := archive.Open(c.Output)
 	if err != nil {
+		return err
+	}
+	if output.Recipients, err = encryption.ParseRecipients(c.EncryptTo); err != nil {
 		return err
 	}
 	output.Mounts = objectstore.NewMountRecords(slog.Default())

@@ -13,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/cli/console"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/config"
+	"github.com/tervola/quorate/internal/storage/encryption"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
@@ -41,14 +42,29 @@ func (*BackupCommand) Help() string {
     quorate backup prune /backups --keep 168h --archive /archive --yes`
 }
 
+// RecipientFlag belongs to the commands that write a backup or an archive.
+type RecipientFlag struct {
+	EncryptTo []string `sep:"none" placeholder:"AGE_RECIPIENT" help:"Encrypt to this public key, which starts with age1. Repeat it for each key that can restore."`
+}
+
+// IdentityFlag belongs to the commands that read a backup or an archive.
+type IdentityFlag struct {
+	Identity []string `sep:"none" placeholder:"FILE" help:"A file of age-keygen with the private key of an encrypted backup or archive. It can be repeated."`
+}
+
 type backupCreateCommand struct {
 	Output string          `required:"" placeholder:"LOCATION" help:"A directory or s3://BUCKET/PREFIX that is empty, or holds an interrupted backup."`
 	Base   string          `placeholder:"LOCATION" help:"Omit the rows that are unchanged since this backup, which must have the same parent directory."`
 	Rate   config.ByteSize `default:"100MB" help:"Bytes of the store that the node reads per second; 0 for no limit."`
+	RecipientFlag
 	ClientFlags
 }
 
 func (c *backupCreateCommand) Run(ctx context.Context) error {
+	recipients, err := encryption.ParseRecipients(c.EncryptTo)
+	if err != nil {
+		return err
+	}
 	// Create pins the output's file system before its first operation. Connecting can take seconds, so it follows that.
 	connectOnce := sync.OnceValues(func() (*client.Client, error) { return c.connectClient(ctx) })
 	runAdmin := func(ctx context.Context, operation string, argument any) ([]byte, error) {
@@ -62,7 +78,7 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	progress := output.NewStepProgress()
 	options := &backup.CreateOptions{
 		Base: c.Base, BytesPerSecond: int64(c.Rate), Progress: progress.BeginStep,
-		Mounts: objectstore.NewMountRecords(slog.Default()),
+		Mounts: objectstore.NewMountRecords(slog.Default()), Recipients: recipients,
 	}
 	manifest, err := backup.Create(ctx, runAdmin, c.Output, options)
 	progress.FinishStep()
@@ -72,13 +88,18 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 type backupVerifyCommand struct {
 	Backup  string `arg:"" optional:"" help:"The location of a backup."`
 	Archive string `placeholder:"LOCATION" help:"Read this archive from the backup on or, without one, from its start."`
+	IdentityFlag
 	FormatFlag
 }
 
 func (c *backupVerifyCommand) Run(ctx context.Context) error {
+	identities, err := encryption.ReadIdentities(c.Identity...)
+	if err != nil {
+		return err
+	}
 	output := c.newConsole()
 	progress := output.NewStepProgress()
-	verification, err := backup.Verify(ctx, c.Backup, c.Archive, progress.BeginStep)
+	verification, err := backup.Verify(ctx, c.Backup, c.Archive, progress.BeginStep, identities...)
 	progress.FinishStep()
 	return printWith(output.PrintBackupVerification)(verification, err)
 }
@@ -134,6 +155,7 @@ func (f *TargetFlags) loadTarget(progress *console.StepProgress) (*backup.Target
 type RestoreCommand struct {
 	Input string `placeholder:"LOCATION" help:"A backup. It can be omitted if the archive began with the cluster."`
 	PointFlags
+	IdentityFlag
 	TargetFlags
 }
 
@@ -142,6 +164,9 @@ func (c *RestoreCommand) Run(ctx context.Context) error {
 	progress := c.newConsole().NewStepProgress()
 	target, err := c.loadTarget(progress)
 	if err != nil {
+		return err
+	}
+	if target.Identities, err = encryption.ReadIdentities(c.Identity...); err != nil {
 		return err
 	}
 	target.Point = backup.Point(c.PointFlags)

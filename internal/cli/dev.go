@@ -12,6 +12,7 @@ import (
 
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/storage/encryption"
 )
 
 // DevDirectoryFlag selects a development cluster.
@@ -69,6 +70,7 @@ type DevCommand struct {
 	NoProxy  bool   `help:"Connect the nodes directly. This is faster, but rules out link faults."`
 	Restore  string `placeholder:"LOCATION" help:"Create the cluster from this backup."`
 	PointFlags
+	IdentityFlag
 	Pprof bool `help:"Serve Go profiles under /debug/pprof/ on each node's HTTP address."`
 }
 
@@ -86,9 +88,13 @@ Dashboard: http://%[6]s/
 
 // Run implements the command.
 func (c *DevCommand) Run(ctx context.Context) error {
+	identities, err := encryption.ReadIdentities(c.Identity...)
+	if err != nil {
+		return err
+	}
 	options := devcluster.Options{
 		Directory: c.Dir, BasePort: c.BasePort, NoProxy: c.NoProxy, BackupDirectory: c.Restore, Logger: slog.Default(),
-		RestorePoint: backup.Point(c.PointFlags),
+		RestorePoint: backup.Point(c.PointFlags), RestoreIdentities: identities,
 	}
 	if c.Pprof {
 		options.ServeArguments = []string{"--pprof"}

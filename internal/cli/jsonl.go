@@ -12,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/cli/jsonl"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/config"
+	"github.com/tervola/quorate/internal/storage/encryption"
 )
 
 // ImportCommand is `quorate import`.
@@ -50,9 +51,10 @@ type ExportCommand struct {
 	Output string          `default:"-" placeholder:"FILE" help:"New file to write (default: standard output)."`
 	Rate   config.ByteSize `default:"50MB" help:"Bytes per second to export from a cluster; 0 for no limit."`
 	ReadFlags
-	Input      string `group:"From a backup" placeholder:"LOCATION" help:"Read this backup instead of a cluster."`
-	PointFlags `group:"From a backup"`
-	WorkDir    string `group:"From a backup" placeholder:"D" help:"A directory with room for the tables (default: the system's temporary one)."`
+	Input        string `group:"From a backup" placeholder:"LOCATION" help:"Read this backup instead of a cluster."`
+	PointFlags   `group:"From a backup"`
+	IdentityFlag `group:"From a backup"`
+	WorkDir      string `group:"From a backup" placeholder:"D" help:"A directory with room for the tables (default: the system's temporary one)."`
 	ClientFlags
 }
 
@@ -78,12 +80,17 @@ func (c *ExportCommand) exportRows(
 	ctx context.Context, writer io.Writer, beginStep backup.ProgressFunc,
 ) (jsonl.ExportResult, error) {
 	readOptions := c.getReadOptions()
-	if c.Input != "" || c.PointFlags != (PointFlags{}) {
+	if c.Input != "" || c.PointFlags != (PointFlags{}) || len(c.Identity) > 0 {
 		if readOptions != (client.ReadOptions{}) {
 			return jsonl.ExportResult{}, errors.New("--at, --after and --stale cannot be combined with --input or --archive")
 		}
+		identities, err := encryption.ReadIdentities(c.Identity...)
+		if err != nil {
+			return jsonl.ExportResult{}, err
+		}
 		return jsonl.Extract(ctx, writer, backup.ExtractOptions{
 			Backup: c.Input, Point: backup.Point(c.PointFlags), Tables: c.Tables, WorkDirectory: c.WorkDir, Progress: beginStep,
+			Identities: identities,
 		})
 	}
 	connected, err := c.connectClient(ctx)

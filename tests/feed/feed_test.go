@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -136,13 +138,26 @@ func TestConsumersLeaveAFrozenNode(t *testing.T) {
 }
 
 func TestFeedContinuesFromTheArchiveIntoTheLog(t *testing.T) {
+	testFeedFromArchive(t, nil, nil)
+}
+
+func TestFeedContinuesFromAnEncryptedArchive(t *testing.T) {
+	identity, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "key.txt")
+	require.NoError(t, os.WriteFile(path, []byte(identity.String()), 0o600))
+	testFeedFromArchive(t, []string{"archive_identity=" + path}, []string{"--encrypt-to", identity.Recipient().String()})
+}
+
+func testFeedFromArchive(t *testing.T, settings, archiverFlags []string) {
 	location := t.TempDir()
-	f := startFixture(t, devcluster.Options{Settings: []string{"log_retention=1MiB", "archive=" + location}})
-	archiver := f.newCommand("archive", "--output", location)
+	f := startFixture(t, devcluster.Options{Settings: append(settings, "log_retention=1MiB", "archive="+location)})
+	archiver := f.newCommand(append([]string{"archive", "--output", location}, archiverFlags...)...)
 	require.NoError(t, archiver.Start())
 	t.Cleanup(func() { _ = archiver.Wait() })
 	archived, err := archive.Open(location)
 	require.NoError(t, err)
+	archived.ReadsSummaries = true
 
 	query := client.ChangesQuery{Consumer: "late", StartsNow: true, Block: waitTimeout}
 	f.requireKeys(f.database, client.ChangesQuery{Consumer: "late", StartsNow: true})

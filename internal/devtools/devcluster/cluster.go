@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tervola/quorate/internal/metadata"
@@ -54,8 +55,9 @@ type Options struct {
 	// Settings holds KEY=VALUE overrides of config.Tuning.
 	Settings []string
 	// If BackupDirectory or RestorePoint is set, the cluster is new, and created by backup.Restore.
-	BackupDirectory string
-	RestorePoint    backup.Point
+	BackupDirectory   string
+	RestorePoint      backup.Point
+	RestoreIdentities []age.Identity
 	// ServeArguments are appended to each node's command line.
 	ServeArguments []string
 	// RouterCount routers run beside the nodes, with RouterArguments.

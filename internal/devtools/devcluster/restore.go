@@ -7,7 +7,7 @@ import (
 )
 
 func (o *Options) isRestore() bool {
-	return o.BackupDirectory != "" || o.RestorePoint != backup.Point{}
+	return o.BackupDirectory != "" || o.RestorePoint != backup.Point{} || len(o.RestoreIdentities) > 0
 }
 
 // restoreFirstNode does nothing unless the options ask for a restore.
@@ -18,7 +18,7 @@ func (c *Cluster) restoreFirstNode(ctx context.Context) error {
 	}
 	result, err := backup.Restore(ctx, options.BackupDirectory, &backup.Target{
 		Members: c.config.GetMembers(), Name: first.Name, Directory: first.DataDirectory,
-		Store: c.config.Tuning.GetStoreOptions(), Point: options.RestorePoint,
+		Store: c.config.Tuning.GetStoreOptions(), Point: options.RestorePoint, Identities: options.RestoreIdentities,
 	})
 	if err == nil {
 		options.Logger.Info("restored the data", "position", result.Position, "row_count", result.RowCount)

@@ -18,6 +18,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/archive"
+	"github.com/tervola/quorate/internal/storage/encryption"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
@@ -33,6 +34,8 @@ type CreateOptions struct {
 	Release api.Release
 	// Mounts, unless nil, refuses a location whose file system is not mounted.
 	Mounts *objectstore.MountRecords
+	// Recipients, unless empty, encrypts the backup. Its base must have the same recipients.
+	Recipients encryption.Recipients
 }
 
 // Create writes a backup to location, which must be empty or hold an interrupted backup. runAdmin must always reach the
@@ -48,7 +51,7 @@ func Create(
 		return nil, err
 	}
 	d := &download{runAdmin: runAdmin, store: store, limiter: rate.NewLimiter(rate.Inf, kvstore.ExportPageBytes)}
-	d.pin = store.PinLocation()
+	d.pin, d.recipients = store.PinLocation(), options.Recipients
 	defer d.pin.Close()
 	if err := options.Mounts.CheckMount(ctx, store); err != nil { // The pin notices every later change.
 		return nil, err
@@ -59,7 +62,7 @@ func Create(
 	if err := d.findInterruptedRuns(ctx); err != nil {
 		return nil, err
 	}
-	base, err := openBase(ctx, store, options.Base)
+	base, err := openBase(ctx, store, options.Base, options.Recipients)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +101,8 @@ func (d *download) findInterruptedRuns(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if m := new(Manifest); json.Unmarshal(encoded, m) == nil && m.FormatVersion == formatVersion && m.State != nil {
+			if m := new(Manifest); json.Unmarshal(encoded, m) == nil && m.State != nil &&
+				(m.FormatVersion == formatVersion || m.FormatVersion == encryptedFormatVersion) {
 				d.storedManifest = m
 				continue
 			}
@@ -107,8 +111,10 @@ func (d *download) findInterruptedRuns(ctx context.Context) error {
 			return fmt.Errorf("%s is not empty: it holds %q", d.store, name)
 		}
 	}
-	d.storedParts, err = listParts(ctx, d.store)
-	return err
+	if d.storedParts, err = listParts(ctx, d.store); err != nil {
+		return err
+	}
+	return d.checkStoredRecipients(ctx)
 }
 
 // checkStoredManifest keeps a backup of another cluster, even if it is incomplete.
@@ -126,10 +132,14 @@ func (d *download) commitManifest(ctx context.Context, m *Manifest) error {
 	if err := d.checkRestorable(ctx, created); err != nil {
 		return err
 	}
+	stored, err := encryptManifest(m, d.recipients)
+	if err != nil {
+		return err
+	}
 	if err := d.deleteStoredManifest(ctx); err != nil {
 		return err
 	}
-	if err := m.save(ctx, d.store); err != nil {
+	if err := stored.save(ctx, d.store); err != nil {
 		return err
 	}
 	// From here on Prune keeps the bases.
@@ -137,7 +147,7 @@ func (d *download) commitManifest(ctx context.Context, m *Manifest) error {
 		// Without its checksums the backup is incomplete, so Prune ignores it and the command can be repeated.
 		return errors.Join(err, d.store.DeleteObject(context.WithoutCancel(ctx), checksumsName))
 	}
-	_, err := readManifest(ctx, d.store)
+	_, err = readManifest(ctx, d.store)
 	return err
 }
 
@@ -172,7 +182,9 @@ func (d *download) deleteStoredManifest(ctx context.Context) error {
 }
 
 // openBase returns nil if location is empty.
-func openBase(ctx context.Context, output *objectstore.Store, location string) (*storedBackup, error) {
+func openBase(
+	ctx context.Context, output *objectstore.Store, location string, recipients encryption.Recipients,
+) (*storedBackup, error) {
 	if location == "" {
 		return nil, nil
 	}
@@ -186,6 +198,9 @@ func openBase(ctx context.Context, output *objectstore.Store, location string) (
 		return nil, fmt.Errorf("the base %s and the new backup %s must have the same parent directory", base.store, output)
 	case base.FormatVersion <= streamFormatVersion:
 		return nil, fmt.Errorf("the base %s is of an earlier release; take a full backup", base.store)
+	}
+	if err := recipients.CheckMatch(base.Encrypted); err != nil {
+		return nil, fmt.Errorf("cannot use the base %s: %w; repeat its options, or take a full backup", base.store, err)
 	}
 	return base, base.checkChain(ctx)
 }
@@ -201,7 +216,7 @@ func (b *storedBackup) checkIncrement(m *Manifest) error {
 		table := m.State.GetTable(old.ID)
 		isExcluded := func(dictionary metadata.Dictionary) bool { return !table.DictionaryMode.Allows(dictionary) }
 		if table != nil && slices.ContainsFunc(old.Dictionaries, isExcluded) {
-			return fmt.Errorf("the base %s uses a dictionary that table %q now excludes; take a full backup", b.store, old.Name)
+			return fmt.Errorf("the base %s uses a dictionary that table %q now excludes; take a full backup", b.store, table.Name)
 		}
 	}
 	return nil
@@ -230,7 +245,9 @@ func (d *download) beginSnapshot(ctx context.Context, base *storedBackup, releas
 	d.hasStoredPart.Store(slices.Contains(request.ResumeIDs, d.snapshotID))
 	m.State = d.purger.State
 	d.hasScannedBytes, m.CountsScannedBytes = m.CountsScannedBytes, false
-	return m, nil
+	d.resumeIdentity, err = parseResumeIdentity(m.ResumeIdentity)
+	m.ResumeIdentity = ""
+	return m, err
 }
 
 func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {
@@ -245,7 +262,9 @@ func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	isUsed := map[string]bool{} // Two runs that encrypt the same pages store different parts.
 	for _, part := range slices.Concat(rangeParts...) {
+		isUsed[part.String()] = true
 		m.Checkpoint.Files = append(m.Checkpoint.Files, storage.CheckpointFile{Name: part.String(), Size: part.size})
 	}
 	if err := d.commitManifest(ctx, m); err != nil {
@@ -253,7 +272,7 @@ func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {
 	}
 	// Only the run that has saved the manifest deletes, so concurrent runs cannot damage each other's backup.
 	for _, part := range d.storedParts {
-		if part.snapshotID != d.snapshotID {
+		if !isUsed[part.String()] {
 			_ = d.store.DeleteObject(ctx, part.String()) // The backup is complete without this.
 		}
 	}

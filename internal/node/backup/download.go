@@ -11,20 +11,25 @@ import (
 	"io/fs"
 	"sync/atomic"
 
+	"filippo.io/age"
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/storage/archive"
+	"github.com/tervola/quorate/internal/storage/encryption"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
-// download copies the key ranges of one snapshot into parts. The parts are a function of the snapshot.
+// download copies the key ranges of one snapshot into parts. The pages of each part are a function of the snapshot.
 type download struct {
 	runAdmin   archive.AdminFunc
 	snapshotID uint64
 	purger     *storedvalue.Purger
+	recipients encryption.Recipients
+	// resumeIdentity is Description.ResumeIdentity, or nil.
+	resumeIdentity *age.X25519Identity
 	// hasScannedBytes is Description.CountsScannedBytes.
 	hasScannedBytes bool
 	// limiter counts bytes of the node's store.
@@ -53,6 +58,11 @@ func (d *download) copyRange(ctx context.Context, keyRange int) ([]partName, err
 		if err != nil || len(data) == 0 {
 			return parts, err
 		}
+		if len(d.recipients) > 0 {
+			if data, err = d.encryptPart(data, request.After); err != nil {
+				return nil, err
+			}
+		}
 		checksum := sha256.Sum256(data)
 		part := partName{d.snapshotID, keyRange, len(parts), int64(len(data)), checksum[:]}
 		if err := d.store.CreateObject(ctx, part.String(), data); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -70,10 +80,16 @@ func (d *download) findStoredPrefix(ctx context.Context, keyRange int) (parts []
 			parts = append(parts, part)
 		}
 	}
-	if len(parts) == 0 {
+	isEncrypted := len(d.recipients) > 0
+	if len(parts) == 0 || (isEncrypted && d.resumeIdentity == nil) {
 		return nil, nil, nil
 	}
-	pages, err := readPart(ctx, d.store, parts[len(parts)-1].String(), io.Discard)
+	lastName := parts[len(parts)-1].String()
+	if isEncrypted {
+		lastKey, err = d.decryptLastKey(ctx, lastName)
+		return parts, lastKey, err
+	}
+	pages, err := readPart(ctx, d.store, lastName, nil, io.Discard)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 
+	"filippo.io/age"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/metadata"
@@ -19,6 +21,8 @@ type ExtractOptions struct {
 	// Backup is a location. It may be empty as in Restore.
 	Backup string
 	Point  Point
+	// Identities decrypts the backup and the archive, if they are encrypted.
+	Identities []age.Identity
 	// Tables holds names as of Point. The default is every table.
 	Tables []string
 	// WorkDirectory receives a temporary store with those tables. The default is os.TempDir.
@@ -32,7 +36,7 @@ type RowVisitor func(table string, key []byte, row storedvalue.Value) error
 // ExtractRows visits the rows that a restore would have, by table and in key order, without creating a cluster.
 // The result's State describes the old cluster.
 func ExtractRows(ctx context.Context, options ExtractOptions, visit RowVisitor) (result *Result, err error) {
-	in, err := openInput(ctx, options.Backup, options.Point, options.Progress)
+	in, err := openInput(ctx, options.Backup, options.Point, options.Identities, options.Progress)
 	if err == nil && len(options.Tables) > 0 {
 		err = in.selectTables(ctx, options.Tables)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/storage/encryption"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
@@ -23,9 +24,11 @@ const (
 	// In streamFormatVersion, of release 0.2.0, dataName is the only part, and has any size.
 	streamFormatVersion = 2
 	formatVersion       = 3
-	dataName            = "store.data"
-	manifestName        = "manifest.json"
-	checksumsName       = "SHA256SUMS"
+	// encryptedFormatVersion is that of a manifest with Encrypted. The manifest inside has formatVersion.
+	encryptedFormatVersion = 4
+	dataName               = "store.data"
+	manifestName           = "manifest.json"
+	checksumsName          = "SHA256SUMS"
 )
 
 // ErrDamaged reports a backup that is incomplete or differs from what was written.
@@ -44,6 +47,8 @@ type Manifest struct {
 	// Base is nil for a full backup.
 	Base *BaseReference `json:"base,omitempty"`
 	Description
+	// Encrypted, unless nil, holds the whole manifest, of which the other fields are then a summary.
+	Encrypted *encryption.Envelope `json:"encrypted,omitempty"`
 }
 
 // BaseReference names the backup that has the unchanged rows of an incremental one.
@@ -128,13 +133,15 @@ func decodeManifest(store *objectstore.Store, encoded []byte, checksums string) 
 	switch err := json.Unmarshal(encoded, m); {
 	case len(lines) == 0 || lines[0] != fmt.Sprintf("%x", sha256.Sum256(encoded)):
 		return nil, newDamageError(store, manifestName, "does not match %s", checksumsName)
-	case m.FormatVersion < checkpointFormatVersion || m.FormatVersion > formatVersion:
+	case m.FormatVersion < checkpointFormatVersion || m.FormatVersion > encryptedFormatVersion:
 		return nil, fmt.Errorf("backup %s has format version %d, but this release reads versions 1 to %d",
-			store, m.FormatVersion, formatVersion)
+			store, m.FormatVersion, encryptedFormatVersion)
 	case err != nil:
 		return nil, newDamageError(store, manifestName, "is invalid: %v", err)
 	case m.State == nil:
 		return nil, newDamageError(store, manifestName, "has no state")
+	case (m.FormatVersion == encryptedFormatVersion) != (m.Encrypted != nil):
+		return nil, newDamageError(store, manifestName, "does not match its format version %d", m.FormatVersion)
 	case !slices.Equal(lines, strings.Fields(string(m.formatChecksums(encoded)))):
 		return nil, newDamageError(store, checksumsName, "does not match %s", manifestName)
 	}

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 
+	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/tervola/quorate/internal/storage/encryption"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
@@ -67,20 +69,37 @@ func appendPage(part, page []byte) []byte {
 	return partEncoder.EncodeAll(page, part)
 }
 
-// readPart verifies and decompresses a part. progress receives its bytes.
-func readPart(ctx context.Context, store *objectstore.Store, name string, progress io.Writer) (kvstore.Pages, error) {
+// readStoredPart returns the verified bytes of a part, and its envelope if it is encrypted. progress receives the bytes.
+func readStoredPart(
+	ctx context.Context, store *objectstore.Store, name string, progress io.Writer,
+) ([]byte, *encryption.Envelope, error) {
 	parsed, isValid := parsePartName(name)
 	if !isValid {
-		return nil, newDamageError(store, manifestName, "lists the invalid part %q", name)
+		return nil, nil, newDamageError(store, manifestName, "lists the invalid part %q", name)
 	}
 	data, err := readObject(ctx, store, name)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if checksum := sha256.Sum256(data); !bytes.Equal(checksum[:], parsed.checksum) {
-		return nil, newDamageError(store, name, "does not match its checksum")
+		return nil, nil, newDamageError(store, name, "does not match its checksum")
 	}
 	_, _ = progress.Write(data)
+	envelope, err := parsePartEnvelope(store, name, data)
+	return data, envelope, err
+}
+
+// readPart verifies, decrypts and decompresses a part. progress receives its stored bytes.
+func readPart(
+	ctx context.Context, store *objectstore.Store, name string, identities []age.Identity, progress io.Writer,
+) (kvstore.Pages, error) {
+	data, envelope, err := readStoredPart(ctx, store, name, progress)
+	if envelope != nil {
+		data, err = decryptObject(store, name, envelope, identities)
+	}
+	if err != nil {
+		return nil, err
+	}
 	stream, err := partDecoder.DecodeAll(data, make([]byte, 0, partBytes+2*kvstore.ExportPageBytes))
 	if err != nil {
 		return nil, newDamageError(store, name, "is invalid: %v", err)

@@ -108,7 +108,7 @@ func Prune(ctx context.Context, location string, options PruneOptions) (*PruneRe
 func findLogCutoff(ctx context.Context, backups []*storedBackup, options PruneOptions) time.Time {
 	latest := backups[len(backups)-1].GetTime()
 	// Without a readable segment Prune only keeps more. pruneArchive reports an invalid archive.
-	if opened, err := archive.Open(options.Archive); err == nil {
+	if opened, err := openArchiveSummaries(options.Archive); err == nil {
 		if last, err := opened.ReadLastSegment(ctx); err == nil && last != nil && last.GetLastTime().After(latest) {
 			latest = last.GetLastTime()
 		}
@@ -189,9 +189,18 @@ func (r *PruneResult) selectObsolete(
 	return anchors, obsolete
 }
 
+// openArchiveSummaries opens an archive that needs no identity, even if it is encrypted.
+func openArchiveSummaries(location string) (*archive.Archive, error) {
+	opened, err := archive.Open(location)
+	if err == nil {
+		opened.ReadsSummaries = true
+	}
+	return opened, err
+}
+
 // pruneArchive deletes nothing unless the archive's cluster has an anchor.
 func pruneArchive(ctx context.Context, anchors []*storedBackup, options PruneOptions) (objectCount int, err error) {
-	pruned, err := archive.Open(options.Archive)
+	pruned, err := openArchiveSummaries(options.Archive)
 	if err != nil {
 		return 0, err
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"filippo.io/age"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage/archive"
@@ -25,7 +27,7 @@ type Point struct {
 // Restore makes target the first node of a new cluster, from the backup at location and target.Point. location may be
 // empty if the archive has the whole log.
 func Restore(ctx context.Context, location string, target *Target) (*Result, error) {
-	in, err := openInput(ctx, location, target.Point, target.Progress)
+	in, err := openInput(ctx, location, target.Point, target.Identities, target.Progress)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +57,9 @@ type input struct {
 	progress ProgressFunc
 }
 
-func openInput(ctx context.Context, location string, point Point, progress ProgressFunc) (in *input, err error) {
+func openInput(
+	ctx context.Context, location string, point Point, identities []age.Identity, progress ProgressFunc,
+) (in *input, err error) {
 	switch {
 	case location == "" && point.Archive == "":
 		return nil, errors.New("neither a backup nor an archive was given")
@@ -70,19 +74,23 @@ func openInput(ctx context.Context, location string, point Point, progress Progr
 		if in.backup, err = openBackup(ctx, location); err != nil {
 			return nil, err
 		}
+		if err := in.backup.decryptManifests(identities); err != nil {
+			return nil, err
+		}
 		in.manifest = in.backup.Manifest
 	}
 	if point.Archive != "" {
-		err = in.openArchive(ctx)
+		err = in.openArchive(ctx, identities)
 	}
 	return in, err
 }
 
 // openArchive refuses what it can before the backup is loaded, which may take hours.
-func (in *input) openArchive(ctx context.Context) (err error) {
+func (in *input) openArchive(ctx context.Context, identities []age.Identity) (err error) {
 	if in.archive, err = archive.Open(in.point.Archive); err != nil {
 		return err
 	}
+	in.archive.Identities = identities
 	clusterID, err := in.archive.ReadClusterID(ctx)
 	if err != nil {
 		return err

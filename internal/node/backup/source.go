@@ -61,6 +61,9 @@ type Description struct {
 	// CountsScannedBytes says that the node knows ChunkRequest.NeedsScannedBytes, unlike one of release 0.3.0. It is
 	// false in a manifest.
 	CountsScannedBytes bool `json:"counts_scanned_bytes,omitempty"`
+	// ResumeIdentity is a private key that the node keeps in memory with the snapshot, for download.encryptPart. It is
+	// empty in a manifest, and from a node of release 0.4.0.
+	ResumeIdentity string `json:"resume_identity,omitempty"`
 }
 
 // ChunkRequest is the argument of api.AdminBackupRead and api.AdminBackupEnd.
@@ -142,6 +145,9 @@ func (o *openSnapshot) describeContents(data *kvstore.Store) (err error) {
 	id := rand.Uint64N(1 << 53) // It is exact in any JSON decoder.
 	o.description.Checkpoint = storage.Manifest{ID: id, Applied: o.snapshot.Position}
 	if o.description.Suspended, err = describeSuspended(o.snapshot); err != nil {
+		return err
+	}
+	if o.description.ResumeIdentity, err = generateResumeIdentity(); err != nil {
 		return err
 	}
 	if o.unchangedBelow, err = o.snapshot.FindUnchangedBound(o.base); err != nil {

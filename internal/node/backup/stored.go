@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"filippo.io/age"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/objectstore"
@@ -16,6 +18,8 @@ type storedBackup struct {
 	store *objectstore.Store
 	// base is set by openBases, unless the backup is full.
 	base *storedBackup
+	// identities is set by decryptManifests, if the backup is encrypted.
+	identities []age.Identity
 }
 
 func openBackup(ctx context.Context, location string) (*storedBackup, error) {
@@ -102,19 +106,20 @@ func (b *storedBackup) scanChain(ctx context.Context, progress io.Writer, aheadC
 	return kvstore.MergePages(b.scanOwnPages(ctx, progress, aheadCount), b.base.scanChain(ctx, progress, 0))
 }
 
-func (b *storedBackup) scanOwnPages(ctx context.Context, progress io.Writer, aheadCount int) kvstore.Pages {
-	names := func(yield func(string, error) bool) {
-		for _, file := range b.Checkpoint.Files {
-			if !yield(file.Name, nil) {
-				return
-			}
+func (b *storedBackup) listPartNames(yield func(string, error) bool) {
+	for _, file := range b.Checkpoint.Files {
+		if !yield(file.Name, nil) {
+			return
 		}
 	}
+}
+
+func (b *storedBackup) scanOwnPages(ctx context.Context, progress io.Writer, aheadCount int) kvstore.Pages {
 	read := func(ctx context.Context, name string) (kvstore.Pages, error) {
-		return readPart(ctx, b.store, name, progress)
+		return readPart(ctx, b.store, name, b.identities, progress)
 	}
 	return func(yield func([]byte, error) bool) {
-		for pages, err := range objectstore.Prefetch(ctx, names, aheadCount, read) {
+		for pages, err := range objectstore.Prefetch(ctx, b.listPartNames, aheadCount, read) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -143,8 +148,12 @@ func (b *storedBackup) loadData(
 	return err
 }
 
-// verifyData reads everything that loadData would read.
+// verifyData reads everything that loadData would read. Before decryptManifests, it checks only the checksums of an
+// encrypted backup.
 func (b *storedBackup) verifyData(ctx context.Context, progress ProgressFunc) error {
+	if b.Encrypted != nil {
+		return b.verifyChecksums(ctx, progress)
+	}
 	if b.FormatVersion <= streamFormatVersion {
 		return b.useDataFile(ctx, progress, func(io.Reader) error { return nil })
 	}

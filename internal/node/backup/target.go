@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tervola/quorate/internal/api"
@@ -36,8 +37,10 @@ type Target struct {
 	// Store should have the node's settings for request IDs, since a replay lets them expire.
 	Store kvstore.Options
 	// Point selects the state that Restore creates.
-	Point    Point
-	Progress ProgressFunc
+	Point Point
+	// Identities decrypts the inputs of Restore, if they are encrypted.
+	Identities []age.Identity
+	Progress   ProgressFunc
 }
 
 const unknownSize = -1

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"filippo.io/age"
+
 	"github.com/tervola/quorate/internal/storage/archive"
 )
 
@@ -14,8 +16,10 @@ type Verification struct {
 }
 
 // Verify reads a backup with its bases, and the archive that follows it. Without a backup it reads the whole archive.
-func Verify(ctx context.Context, location, archiveLocation string, progress ProgressFunc) (*Verification, error) {
-	in, err := openInput(ctx, location, Point{Archive: archiveLocation}, progress)
+func Verify(
+	ctx context.Context, location, archiveLocation string, progress ProgressFunc, identities ...age.Identity,
+) (*Verification, error) {
+	in, err := openInput(ctx, location, Point{Archive: archiveLocation}, identities, progress)
 	if err != nil {
 		return nil, err
 	}

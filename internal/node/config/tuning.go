@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/tervola/quorate/internal/engine/replication"
 	"github.com/tervola/quorate/internal/node/memory"
 	"github.com/tervola/quorate/internal/storage/archive"
+	"github.com/tervola/quorate/internal/storage/encryption"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
@@ -30,6 +32,7 @@ type Tuning struct {
 	GCHeadroom         ByteSize           `toml:"gc_headroom"`
 	LogRetention       ByteSize           `toml:"log_retention"`
 	Archive            string             `toml:"archive,omitempty"`
+	ArchiveIdentity    string             `toml:"archive_identity,omitempty"`
 	RequestIDRetention Duration           `toml:"request_id_retention"`
 	RequestIDMemory    *ByteSize          `toml:"request_id_memory,omitempty"`
 	AccessTimeout      Duration           `toml:"access_timeout,omitempty"`
@@ -85,7 +88,7 @@ func (t *Tuning) validateRanges() error {
 	if !slices.Contains(compressionNames, t.Compression) {
 		return fmt.Errorf("compression is %.32q, expected one of %s", t.Compression, strings.Join(compressionNames, ", "))
 	}
-	if _, err := t.OpenArchive(); err != nil {
+	if _, err := t.parseArchive(); err != nil {
 		return err
 	}
 	const unlimited = 1 << 50
@@ -116,8 +119,24 @@ func checkRange[T cmp.Ordered](key string, value, minimum, maximum T) error {
 	return nil
 }
 
-// OpenArchive returns nil if no archive is set. It does not access the location.
+// OpenArchive returns nil if no archive is set. It reads the identity file, but does not access the location.
 func (t *Tuning) OpenArchive() (*archive.Archive, error) {
+	opened, err := t.parseArchive()
+	if opened == nil || t.ArchiveIdentity == "" {
+		return opened, err
+	}
+	if opened.Identities, err = encryption.ReadIdentities(t.ArchiveIdentity); err != nil {
+		return nil, fmt.Errorf("archive_identity: %w", err)
+	}
+	return opened, nil
+}
+
+// parseArchive reads no file, because routers and commands load the configuration on machines without the identity.
+func (t *Tuning) parseArchive() (*archive.Archive, error) {
+	if t.ArchiveIdentity != "" && (t.Archive == "" || !filepath.IsAbs(t.ArchiveIdentity)) {
+		// The message omits the value, which may be the private key by mistake.
+		return nil, errors.New("archive_identity must be the absolute path of a file, and needs the setting archive")
+	}
 	if t.Archive == "" {
 		return nil, nil
 	}

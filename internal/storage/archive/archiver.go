@@ -107,8 +107,14 @@ func (a *Archive) pinCluster(ctx context.Context, clusterID string) error {
 	if len(names) > 0 && !slices.Contains(names, clusterName) {
 		return fmt.Errorf("%s is neither empty nor an archive: it lacks the object %q", a, clusterName)
 	}
-	err = a.store.CreateObject(ctx, clusterName, finishObject(append(beginObject(len(clusterID)), clusterID...)))
+	data, err := a.encryptObject(finishObject(append(beginObject(len(clusterID)), clusterID...)), clusterClaim(clusterID))
+	if err == nil {
+		err = a.store.CreateObject(ctx, clusterName, data)
+	}
 	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := a.checkRecipients(ctx); err != nil {
 		return err
 	}
 	pinnedID, err := a.ReadClusterID(ctx)
@@ -125,7 +131,7 @@ func (a *Archive) pinStart(ctx context.Context, first *Segment) (*Segment, error
 	start := first.After
 	err := a.store.CreateObject(ctx, firstPositionName, finishObject(wire.AppendPosition(beginObject(0), start)))
 	if errors.Is(err, fs.ErrExist) {
-		err = a.readObject(ctx, firstPositionName, func(body []byte) error {
+		err = a.readObject(ctx, firstPositionName, func(body []byte, _ bool) error {
 			reader := wire.NewReader(body)
 			start = reader.Position()
 			return reader.Err()
@@ -159,11 +165,15 @@ func (a *Archiver) resumeFromArchive(ctx context.Context) error {
 
 // createObject adds an object only beside the last one. While the archive's file system is unmounted, a write would
 // succeed in the directory that it hides.
-func (a *Archiver) createObject(ctx context.Context, name string, data []byte) error {
-	if err := a.checkLocation(ctx); err != nil {
+func (a *Archiver) createObject(ctx context.Context, name string, data []byte, content summarizer) error {
+	data, err := a.archive.encryptObject(data, content)
+	if err == nil {
+		err = a.checkLocation(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	err := a.archive.store.CreateObject(ctx, name, data)
+	err = a.archive.store.CreateObject(ctx, name, data)
 	return cmp.Or(a.checkLocation(ctx), err)
 }
 
@@ -179,6 +189,9 @@ func (a *Archiver) checkLocation(ctx context.Context) error {
 		a.archive.store.FormatName(a.lastName))
 	if clusterID, err := a.archive.ReadClusterID(ctx); err != nil || clusterID != a.clusterID {
 		return missingErr
+	}
+	if err := a.archive.checkRecipients(ctx); err != nil {
+		return errors.Join(missingErr, err)
 	}
 	return errors.Join(missingErr, a.resumeFromArchive(ctx))
 }
@@ -287,7 +300,7 @@ func (a *Archiver) storeCatalog(ctx context.Context, catalog Catalog) error {
 	if err != nil {
 		return err
 	}
-	err = a.createObject(ctx, formatCatalogName(catalog.State.Version), data)
+	err = a.createObject(ctx, formatCatalogName(catalog.State.Version), data, &catalog)
 	if err != nil && !errors.Is(err, fs.ErrExist) { // A version has the same state on every node.
 		return err
 	}
@@ -314,7 +327,7 @@ func (a *Archiver) flushSegment(ctx context.Context) error {
 		return nil
 	}
 	a.pending.CatalogVersion = a.catalogVersion
-	err := a.createObject(ctx, formatSegmentName(a.pending.After.Index+1), a.pending.encodeObject())
+	err := a.createObject(ctx, formatSegmentName(a.pending.After.Index+1), a.pending.encodeObject(), a.pending)
 	if errors.Is(err, fs.ErrExist) {
 		return a.resumeFromArchive(ctx) // Another archiver, or an attempt whose reply was lost, has written it.
 	}

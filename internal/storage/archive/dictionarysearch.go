@@ -84,7 +84,7 @@ func (a *Archiver) advanceDictionarySearch(ctx context.Context) error {
 	case catalog := <-a.search.catalogs:
 		data, err := catalog.encodeObject()
 		if err == nil {
-			err = a.createObject(ctx, catalogObject{catalog.State.Version, true}.formatName(), data)
+			err = a.createObject(ctx, catalogObject{catalog.State.Version, true}.formatName(), data, &catalog)
 		}
 		if a.isSearchDue = err != nil && !errors.Is(err, fs.ErrExist); a.isSearchDue {
 			return err

@@ -26,7 +26,10 @@ import (
 const (
 	magic         = "QRATEARC"
 	formatVersion = 1
-	checksumBytes = 8
+	// In encryptedFormatVersion the body is an encryption.Envelope.
+	encryptedFormatVersion = 2
+	headerBytes            = len(magic) + 1
+	checksumBytes          = 8
 )
 
 var (
@@ -40,7 +43,7 @@ var (
 
 // beginObject returns a buffer to which the body is appended.
 func beginObject(bodyBytes int) []byte {
-	buffer := make([]byte, 0, len(magic)+1+bodyBytes+checksumBytes)
+	buffer := make([]byte, 0, headerBytes+bodyBytes+checksumBytes)
 	return append(append(buffer, magic...), formatVersion)
 }
 
@@ -57,8 +60,9 @@ func verifyObject(data []byte) ([]byte, error) {
 	if xxh3.Hash(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
 		return nil, errors.New("it does not match its checksum")
 	}
-	if version := data[len(magic)]; version != formatVersion {
-		return nil, fmt.Errorf("it has format version %d, but this release reads version %d", version, formatVersion)
+	if version := data[len(magic)]; version != formatVersion && version != encryptedFormatVersion {
+		return nil, fmt.Errorf("it has format version %d, but this release reads versions 1 to %d", version,
+			encryptedFormatVersion)
 	}
-	return data[len(magic)+1 : end], nil
+	return data[headerBytes:end], nil
 }

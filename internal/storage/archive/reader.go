@@ -10,8 +10,11 @@ import (
 	"math"
 	"slices"
 
+	"filippo.io/age"
+
 	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage/encryption"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
@@ -19,7 +22,14 @@ import (
 type Archive struct {
 	// Mounts, unless nil, keeps an Archiver from starting while the location's file system is not mounted.
 	Mounts *objectstore.MountRecords
-	store  *objectstore.Store
+	// Recipients, unless empty, makes an Archiver encrypt. It implies ReadsSummaries.
+	Recipients encryption.Recipients
+	// Identities decrypts an encrypted archive.
+	Identities []age.Identity
+	// ReadsSummaries replaces encrypted objects with their summaries, which need no identity. They have no entries and
+	// no names, so they serve only an Archiver and Prune.
+	ReadsSummaries bool
+	store          *objectstore.Store
 }
 
 // Open takes a location as objectstore.Open does.
@@ -34,28 +44,53 @@ func Open(location string) (*Archive, error) {
 // String returns the location.
 func (a *Archive) String() string { return a.store.String() }
 
-// readObject passes the verified body of an object to decode.
-func (a *Archive) readObject(ctx context.Context, name string, decode func(body []byte) error) error {
+// readStoredObject returns the verified body of an object, and its envelope if it is encrypted.
+func (a *Archive) readStoredObject(ctx context.Context, name string) (body []byte, _ *encryption.Envelope, _ error) {
 	data, err := a.store.ReadObject(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %s is missing", ErrGap, a.store.FormatName(name))
+		return nil, nil, fmt.Errorf("%w: %s is missing", ErrGap, a.store.FormatName(name))
 	}
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	body, err := verifyObject(data)
+	if body, err = verifyObject(data); err != nil {
+		return nil, nil, a.describeDamage(name, err)
+	}
+	envelope, err := parseEnvelope(data, body)
+	return body, envelope, a.describeDamage(name, err)
+}
+
+func (a *Archive) describeDamage(name string, err error) error {
 	if err == nil {
-		err = decode(body)
+		return nil
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrDamaged, a.store.FormatName(name), err)
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, a.store.FormatName(name), err)
+}
+
+// readObject passes the plain body of an object, or its summary, to decode.
+func (a *Archive) readObject(ctx context.Context, name string, decode func(body []byte, isSummary bool) error) error {
+	body, envelope, err := a.readStoredObject(ctx, name)
+	switch {
+	case err != nil:
+		return err
+	case envelope == nil:
+		return a.describeDamage(name, decode(body, false))
+	case a.ReadsSummaries || len(a.Recipients) > 0:
+		return a.describeDamage(name, decode(envelope.Summary, true))
 	}
-	return nil
+	body, err = envelope.Decrypt(a.Identities)
+	if errors.Is(err, encryption.ErrIdentity) { // Some readers skip a damaged object, but none may skip this one.
+		return fmt.Errorf("cannot read %s: %w", a.store.FormatName(name), err)
+	}
+	if err == nil {
+		err = decode(body, false)
+	}
+	return a.describeDamage(name, err)
 }
 
 // ReadClusterID returns the ID of the only cluster whose log the archive takes.
 func (a *Archive) ReadClusterID(ctx context.Context) (clusterID string, err error) {
-	err = a.readObject(ctx, clusterName, func(body []byte) error {
+	err = a.readObject(ctx, clusterName, func(body []byte, _ bool) error {
 		clusterID = string(body)
 		return nil
 	})
@@ -68,8 +103,12 @@ func (a *Archive) ReadClusterID(ctx context.Context) (clusterID string, err erro
 var errMisnamed = errors.New("its contents do not match its name")
 
 func (a *Archive) readSegment(ctx context.Context, firstIndex uint64) (segment *Segment, err error) {
-	err = a.readObject(ctx, formatSegmentName(firstIndex), func(body []byte) (err error) {
-		segment, err = decodeSegment(wire.NewReader(body))
+	err = a.readObject(ctx, formatSegmentName(firstIndex), func(body []byte, isSummary bool) (err error) {
+		if isSummary {
+			segment, err = decodeSegmentSummary(body)
+		} else {
+			segment, err = decodeSegment(wire.NewReader(body))
+		}
 		if err == nil && (len(segment.Frames) == 0 || segment.After.Index+1 != firstIndex) {
 			return errMisnamed
 		}
@@ -182,7 +221,7 @@ func (a *Archive) readCatalog(ctx context.Context, version uint64) (Catalog, err
 
 func (a *Archive) readCatalogObject(ctx context.Context, object catalogObject) (catalog Catalog, err error) {
 	version := object.version
-	err = a.readObject(ctx, object.formatName(), func(body []byte) error {
+	err = a.readObject(ctx, object.formatName(), func(body []byte, _ bool) error {
 		if err := json.Unmarshal(body, &catalog); err != nil {
 			return err
 		}
