@@ -148,6 +148,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Disk repair](disk-repair.md) | A damaged node keeps what is intact; late disks, set-aside files and the scrubber |
 | [Torn appends](torn-appends.md) | A loss record for a damaged last record; gaps in orphan logs |
 | [Point-in-time recovery](point-in-time-recovery.md) | An archive of applied frames with their effects; dating the catalog; incremental backups |
+| [Encrypted backups](encrypted-backups.md) | age around each object, and plain summaries for the writer that has no private key; the cost |
 | [Backup and recovery](backup-and-recovery.md) | The format, and how a restored cluster starts |
 | [Recovery in place](recovery-in-place.md) | Survivors keep their stores, and catch up from the log |
 | [Restored positions](restored-positions.md) | Each restore continues at a random epoch |

@@ -31,7 +31,7 @@ func encryptManifest(m *Manifest, recipients encryption.Recipients) (*Manifest, 
 		FormatVersion: encryptedFormatVersion, CreatedAt: m.CreatedAt, Base: m.Base,
 		Description: Description{Checkpoint: m.Checkpoint, LogTime: m.LogTime, State: archive.RedactState(m.State)},
 	}
-	summary.Encrypted, err = recipients.Encrypt(nil, encoded)
+	summary.Encrypted, err = recipients.Encrypt(encoded)
 	return summary, err
 }
 
@@ -118,21 +118,17 @@ func parseResumeIdentity(text string) (*age.X25519Identity, error) {
 	return age.ParseX25519Identity(text)
 }
 
-// encryptPart returns the encrypted form of part, which ends at lastKey. It overwrites part.
+// encryptPart returns the encrypted form of part, which ends at lastKey.
 func (d *download) encryptPart(part, lastKey []byte) ([]byte, error) {
 	var summary []byte
 	if d.resumeIdentity != nil {
-		cursor, err := encryption.Recipients{d.resumeIdentity.Recipient()}.Encrypt(nil, lastKey)
+		cursor, err := encryption.Recipients{d.resumeIdentity.Recipient()}.Encrypt(lastKey)
 		if err != nil {
 			return nil, err
 		}
 		summary = cursor.Ciphertext
 	}
-	envelope, err := d.recipients.Encrypt(summary, part)
-	if err != nil {
-		return nil, err
-	}
-	return envelope.AppendTo(part[:0]), nil
+	return d.recipients.AppendEnvelope(nil, summary, part)
 }
 
 // decryptLastKey returns the key that encryptPart has stored with the part called name.

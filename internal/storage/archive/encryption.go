@@ -28,13 +28,9 @@ func (a *Archive) encryptObject(object []byte, content summarizer) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	envelope, err := a.Recipients.Encrypt(summary, object[headerBytes:len(object)-checksumBytes])
-	if err != nil {
-		return nil, err
-	}
-	buffer := beginObject(typicalHeaderBytes + len(summary) + len(envelope.Ciphertext))
-	buffer[len(magic)] = encryptedFormatVersion
-	return finishObject(envelope.AppendTo(buffer)), nil
+	header := append([]byte(magic), encryptedFormatVersion)
+	encrypted, err := a.Recipients.AppendEnvelope(header, summary, object[headerBytes:len(object)-checksumBytes])
+	return finishObject(encrypted), err
 }
 
 // checkRecipients fails unless a.Recipients are those with which the archive was begun.

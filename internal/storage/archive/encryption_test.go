@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"log/slog"
 	"testing"
 
 	"filippo.io/age"
@@ -49,4 +50,24 @@ func TestDictionariesAreTrackedWithoutTheIdentity(t *testing.T) {
 	found, err := a.FindDictionary(t.Context(), 7, 1)
 	require.NoError(t, err)
 	require.Equal(t, &dictionary, found)
+}
+
+func TestArchiverKeepsTheRecipientsOfItsArchive(t *testing.T) {
+	choices := []encryption.Recipients{nil}
+	for range 2 {
+		identity, err := age.GenerateX25519Identity()
+		require.NoError(t, err)
+		choices = append(choices, encryption.Recipients{identity.Recipient()})
+	}
+	for firstIndex, first := range choices {
+		a, err := Open(t.TempDir())
+		require.NoError(t, err)
+		a.Recipients = first
+		require.NoError(t, a.pinCluster(t.Context(), "cluster"))
+		for index, recipients := range choices {
+			a.Recipients = recipients
+			_, err := NewArchiver(t.Context(), a, "cluster", nil, slog.New(slog.DiscardHandler))
+			require.Equal(t, index == firstIndex, err == nil, "recipients %d after %d: %v", index, firstIndex, err)
+		}
+	}
 }

@@ -29,7 +29,7 @@ func readIdentities(t *testing.T, text string) ([]age.Identity, error) {
 func TestIdentityFilesAsUsersSaveThem(t *testing.T) {
 	identity, other := generateIdentity(t), generateIdentity(t).String()
 	key := identity.String()
-	envelope, err := encryption.Recipients{identity.Recipient()}.Encrypt(nil, []byte("row"))
+	envelope, err := encryption.Recipients{identity.Recipient()}.Encrypt([]byte("row"))
 	require.NoError(t, err)
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("# created\r\n" + key + "\r\n")
 	require.NoError(t, err)
@@ -68,7 +68,7 @@ func TestPostQuantumRecipientsWorkOnlyAmongThemselves(t *testing.T) {
 	require.NoError(t, err)
 	recipients, err := encryption.ParseRecipients([]string{identity.Recipient().String() + "\r\n"})
 	require.NoError(t, err)
-	envelope, err := recipients.Encrypt(nil, []byte("row"))
+	envelope, err := recipients.Encrypt([]byte("row"))
 	require.NoError(t, err)
 	require.NoError(t, encryption.Recipients{identity.Recipient(), identity.Recipient()}.CheckMatch(envelope))
 	identities, err := readIdentities(t, identity.String())
@@ -81,9 +81,10 @@ func TestPostQuantumRecipientsWorkOnlyAmongThemselves(t *testing.T) {
 
 func TestEveryChangeOfTheCiphertextIsAnError(t *testing.T) {
 	identity := generateIdentity(t)
-	envelope, err := encryption.Recipients{identity.Recipient()}.Encrypt([]byte("summary"), []byte("row"))
+	encoded, err := encryption.Recipients{identity.Recipient()}.AppendEnvelope(nil, []byte("summary"), []byte("row"))
 	require.NoError(t, err)
-	encoded := envelope.AppendTo(nil)
+	envelope, err := encryption.ParseEnvelope(encoded)
+	require.NoError(t, err)
 	decrypt := func(data []byte) error {
 		parsed, err := encryption.ParseEnvelope(data)
 		if err == nil {

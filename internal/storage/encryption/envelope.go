@@ -32,19 +32,28 @@ type Envelope struct {
 	Ciphertext []byte `json:"ciphertext"`
 }
 
-// Encrypt returns the envelope of plaintext. r must not be empty.
-func (r Recipients) Encrypt(summary, plaintext []byte) (*Envelope, error) {
-	const typicalHeaderBytes, bytesPerOverheadByte = 1 << 10, 4 << 10 // age adds 16 bytes to each 64 KiB.
-	ciphertext := bytes.NewBuffer(make([]byte, 0, typicalHeaderBytes+len(plaintext)+len(plaintext)/bytesPerOverheadByte))
-	writer, err := age.Encrypt(ciphertext, r...)
+// AppendEnvelope appends the encoded envelope of plaintext to buffer. r must not be empty.
+func (r Recipients) AppendEnvelope(buffer, summary, plaintext []byte) ([]byte, error) {
+	const typicalHeaderBytes, bytesPerOverheadByte = 4 << 10, 4 << 10 // age adds 16 bytes to each 64 KiB.
+	buffer = wire.AppendBytes(append(buffer, magic...), r.computeFingerprint())
+	output := bytes.NewBuffer(wire.AppendBytes(buffer, summary))
+	output.Grow(typicalHeaderBytes + len(plaintext) + len(plaintext)/bytesPerOverheadByte)
+	writer, err := age.Encrypt(output, r...)
 	if err != nil {
 		return nil, err
 	}
 	_, err = writer.Write(plaintext)
-	if err := errors.Join(err, writer.Close()); err != nil {
+	err = errors.Join(err, writer.Close())
+	return output.Bytes(), err
+}
+
+// Encrypt returns the envelope of plaintext, without a summary. r must not be empty.
+func (r Recipients) Encrypt(plaintext []byte) (*Envelope, error) {
+	encoded, err := r.AppendEnvelope(nil, nil, plaintext)
+	if err != nil {
 		return nil, err
 	}
-	return &Envelope{r.computeFingerprint(), summary, ciphertext.Bytes()}, nil
+	return ParseEnvelope(encoded)
 }
 
 // Decrypt returns the plaintext. An error that does not match ErrIdentity means damage.
@@ -65,12 +74,6 @@ func (e *Envelope) Decrypt(identities []age.Identity) ([]byte, error) {
 		return nil, fmt.Errorf("its ciphertext is invalid: %w", err)
 	}
 	return plaintext.Bytes(), nil
-}
-
-// AppendTo appends the encoded envelope to buffer.
-func (e *Envelope) AppendTo(buffer []byte) []byte {
-	buffer = wire.AppendBytes(append(buffer, magic...), e.Fingerprint)
-	return append(wire.AppendBytes(buffer, e.Summary), e.Ciphertext...)
 }
 
 // ParseEnvelope returns nil if data is not encrypted. The result aliases data.

@@ -31,7 +31,7 @@ func ParseRecipients(texts []string) (recipients Recipients, _ error) {
 		recipients = append(recipients, parsed...)
 	}
 	if len(recipients) > 0 { // age refuses to combine post-quantum recipients with others.
-		if _, err := recipients.Encrypt(nil, nil); err != nil {
+		if _, err := recipients.Encrypt(nil); err != nil {
 			return nil, fmt.Errorf("--encrypt-to: %w", err)
 		}
 	}

@@ -447,6 +447,10 @@ var mutations = []mutation{
 	{"patch_needs_version_5", "gateway/batch.go", "CheckClusterVersion(g.view.State.GetClusterVersion())", "CheckClusterVersion(api.ClusterVersion5)"},
 	{"lost_patch_has_unknown_result", "node/lostwrites/plan.go", "if use.isPatched ||", "if"},
 
+	// Encrypted archives.
+	{"archive_keeps_its_recipients", "storage/archive/encryption.go", "a.Recipients.CheckMatch(envelope); err != nil", "a.Recipients.CheckMatch(envelope); false"},
+	disableCondition("wrong_identity_is_no_damage", "storage/archive/reader.go", "errors.Is(err, encryption.ErrIdentity)"),
+
 	// Membership.
 	{"deleted_node_keeps_membership", "control/raftlog.go", "g.isDeleted = true", ""},
 	{"deleted_node_campaigns", "control/raftgroup.go", "g.applyEntries(m.GetEntries()))", "g.applyEntries(m.GetEntries()))\nif g.isDeleted { return }"},
