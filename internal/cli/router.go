@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/base/loopback"
 	"github.com/tervola/quorate/internal/base/textfile"
 	"github.com/tervola/quorate/internal/base/tlsreload"
@@ -38,6 +39,7 @@ type RouterCommand struct {
 	Insecure    bool       `help:"Allow addresses other than loopback without TLS and authentication."`
 	TakeOver    bool       `help:"Replace the router that serves --listen on this machine, if any, and keep its connections open."`
 	LogLevel    slog.Level `default:"info" help:"Least severe level to log: debug, info, warn or error."`
+	AuditLog    string     `placeholder:"FILE" help:"Record logins, denials, administration, exports and backups here, as JSON Lines."`
 	Pprof       bool       `help:"Serve Go profiles under /debug/pprof/, without authentication."`
 	Supervised  bool       `hidden:"" help:"Exit when standard input closes."`
 }
@@ -60,6 +62,10 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 		options.ServerTLS = source.NewConfig()
 	}
 	options.TLSSource = source
+	if options.Audit, err = audit.Open(c.AuditLog, options.Logger); err != nil {
+		return err
+	}
+	defer options.Audit.Close()
 	reloadOnHangup(options.Logger, source)
 	restartOnSignal(options.Logger)
 	options.OnTakeover = func(pid int) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/node"
 	"github.com/tervola/quorate/internal/node/config"
@@ -18,6 +19,7 @@ type ServeCommand struct {
 	DataDir  string     `required:"" placeholder:"D" help:"This node's data directory."`
 	LogDir   string     `placeholder:"L" help:"Keep the log here, on a disk of its own. A log that is elsewhere is moved."`
 	LogLevel slog.Level `default:"info" help:"Least severe level to log: debug, info, warn or error."`
+	AuditLog string     `placeholder:"FILE" help:"Record logins, denials, administration, exports and backups here, as JSON Lines."`
 	Pprof    bool       `help:"Serve Go profiles under /debug/pprof/, without authentication."`
 	// quorate dev sets the hidden flags.
 	FaultFile  string `hidden:"" help:"File that holds a delay for disk writes."`
@@ -40,6 +42,11 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	auditLog, err := audit.Open(c.AuditLog, logger)
+	if err != nil {
+		return err
+	}
+	defer auditLog.Close()
 	reloadOnHangup(logger, identity)
 	if c.Supervised {
 		go exitWithSupervisor()
@@ -58,6 +65,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 		Log:     wal.Options{Buffered: tuning.BufferedLog},
 		Store:   storeOptions,
 		Memory:  budget,
+		Audit:   auditLog,
 	})
 }
 

@@ -112,7 +112,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	backups.Archive = d.archive
 	cluster := feedCluster{d.frontend.Service, d.frontend.Backend, i}
 	d.feed = d.newFeed(cluster)
-	d.frontend.Backend.SetHooks(admin.New(adminCluster{cluster, backups}, n.logger), d.feed)
+	d.frontend.Backend.SetHooks(admin.New(adminCluster{cluster, backups}), d.feed)
 	return d, nil
 }
 
@@ -126,7 +126,7 @@ func (d *dataPlane) newFrontend() *frontend.Node {
 			// Unsent replies may reach twice their budget.
 			OutputBudgetBytes: budget.ScaleQueue(2*service.DefaultOutputBudgetBytes) / 2,
 			MaxCallBytes:      budget.ScaleQueue(overload.DefaultMaxBytes),
-			RequireAuth:       n.requiresAuthentication(), Stages: n.metrics.stages,
+			RequireAuth:       n.requiresAuthentication(), Stages: n.metrics.stages, Audit: n.options.Audit,
 			Propose: func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
 		},
 		Backend: nodebackend.Config{

@@ -46,18 +46,19 @@ func (n *node) serveHTTP(server *http.Server, listener net.Listener) {
 
 // newHandler returns the root HTTP handler for current, which is nil between instances.
 func (n *node) newHandler(current *instance) http.Handler {
-	mux := httpapi.NewMonitoringMux(n.metrics.registry, n.checkReadiness, n.options.Pprof)
-	mux.Handle("GET /", dashboard.NewHandler())
-	mux.Handle("GET /readyz/reads", httpapi.NewHealthHandler(n.checkReadPath))
-	if n.options.Pprof && current != nil && current.data != nil {
-		mux.HandleFunc("GET /debug/confirmations", current.data.serveConfirmationTrace)
-	}
-	config := httpapi.Config{Fallback: n.appendReleaseConflict(mux), AllowedHosts: n.listHostNames()}
+	config := httpapi.Config{AllowedHosts: n.listHostNames()}
 	if current != nil && current.data != nil {
 		config.Service = current.data.frontend.Service
 	} else if n.self.Role.HasData() {
 		config.ExplainOutage = func() error { return cmp.Or(n.checkReadiness(), errStarting) }
 	}
+	mux := httpapi.NewMonitoringMux(n.metrics.registry, config.Service, n.checkReadiness, n.options.Pprof)
+	mux.Handle("GET /", dashboard.NewHandler())
+	mux.Handle("GET /readyz/reads", httpapi.NewHealthHandler(n.checkReadPath))
+	if n.options.Pprof && current != nil && current.data != nil {
+		mux.HandleFunc("GET /debug/confirmations", current.data.serveConfirmationTrace)
+	}
+	config.Fallback = n.appendReleaseConflict(mux)
 	return httpapi.New(config)
 }
 

@@ -43,6 +43,7 @@ func newMetrics(n *node) *metrics {
 	m.registry.MustRegister(m.events, work, stateCollector{n}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.registry.MustRegister(m.stages.ListCollectors()...)
+	m.registry.MustRegister(n.options.Audit.ListCollectors()...)
 	return m
 }
 

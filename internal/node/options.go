@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/base/loopback"
 	"github.com/tervola/quorate/internal/base/textfile"
 	"github.com/tervola/quorate/internal/base/tlsreload"
@@ -55,6 +56,8 @@ type Options struct {
 	FeedArchive *archive.Archive
 	Version     string
 	Logger      *slog.Logger
+	// Audit may be nil.
+	Audit *audit.Log
 	// Memory sizes the queues of clients, and the node refuses writes before it is used up. The zero value does neither.
 	Memory memory.Budget
 

@@ -23,6 +23,7 @@ func newMetrics(r *Router) *metrics {
 	m.registry.MustRegister(collectors.NewGoCollector())
 	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.registry.MustRegister(stateCollector{r})
+	m.registry.MustRegister(r.options.Audit.ListCollectors()...)
 	factory := promauto.With(m.registry)
 	describe := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}

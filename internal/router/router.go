@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/respserver"
@@ -66,6 +67,8 @@ type Options struct {
 	Pprof   bool
 	Version string
 	Logger  *slog.Logger
+	// Audit may be nil.
+	Audit *audit.Log
 }
 
 // Router holds the parts of a running router.
@@ -123,7 +126,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 	r.loop, r.metrics = loop, newMetrics(r)
 	r.pool, r.catalog, r.forwarder = r.newPool(), newCatalog(r), newForwarder(r)
 	r.service = service.New(service.Config{
-		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RequireAuth: options.RequireAuth,
+		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RequireAuth: options.RequireAuth, Audit: options.Audit,
 		MaxCallBytes: callBudgetBytes, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,
 	}, &backend{r.forwarder, newFeed(r), r})
 	r.server = respserver.New(r.service, respserver.Config{

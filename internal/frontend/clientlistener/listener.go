@@ -167,6 +167,8 @@ type Conn struct {
 	Context context.Context
 	// HasFailedLogin makes the connection's later logins wait behind those of others.
 	HasFailedLogin atomic.Bool
+	// LastLoginName is the user of the last successful login, as a string.
+	LastLoginName atomic.Value
 	// HasSentRequest says that a data request has arrived over HTTP.
 	HasSentRequest atomic.Bool
 	cancel         context.CancelCauseFunc

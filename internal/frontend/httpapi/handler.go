@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/service"
@@ -72,14 +73,26 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	switch {
 	case !h.isAllowedHost(request.Host):
-		writeError(writer, api.Errorf(api.CodeNoPerm,
-			"host %.255q is not a name of this node: use its IP address or configured name", request.Host), "")
+		h.denyRequest(writer, request, api.Errorf(api.CodeNoPerm,
+			"host %.255q is not a name of this node: use its IP address or configured name", request.Host))
 	case h.isCrossOrigin(request):
-		writeError(writer, api.Errorf(api.CodeNoPerm, "cross-origin requests are not allowed"), "")
+		h.denyRequest(writer, request, api.Errorf(api.CodeNoPerm, "cross-origin requests are not allowed"))
 	case h.config.Fallback == nil || clientlistener.IsAPIRequest(request):
 		h.mux.ServeHTTP(writer, request)
 	default:
 		h.config.Fallback.ServeHTTP(writer, request)
+	}
+}
+
+func (h *handler) denyRequest(writer http.ResponseWriter, request *http.Request, denial *api.Error) {
+	h.auditDenial(request, denial)
+	writeError(writer, denial, "")
+}
+
+// auditDenial records a request that has no user, if err denies it.
+func (h *handler) auditDenial(request *http.Request, err error) {
+	if h.config.Service != nil {
+		h.config.Service.AuditDenial(audit.Record{Address: fairshare.ParseAddress(request.RemoteAddr)}, err)
 	}
 }
 
@@ -115,6 +128,9 @@ func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 		err = h.config.ReviewLogin(writer, request, current.access.GetIdentity().Name, err)
 	}
 	if err != nil {
+		if _, _, hasLogin := request.BasicAuth(); !hasLogin { // The service has recorded a failed login.
+			h.auditDenial(request, err)
+		}
 		err = current.explainEarlyRefusal(err, current.openBody(writer, fairshare.Owner{Address: address}))
 	} else {
 		current.access.Output = h

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tervola/quorate/internal/base/loglimit"
+	"github.com/tervola/quorate/internal/frontend/service"
 )
 
 const (
@@ -27,10 +27,13 @@ func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	}
 }
 
-// NewMonitoringMux serves /metrics, /healthz and /readyz, and Go's profiles if hasPprof is set.
-func NewMonitoringMux(registry prometheus.Gatherer, checkReadiness func() error, hasPprof bool) *http.ServeMux {
+// NewMonitoringMux serves /metrics, /healthz and /readyz, and Go's profiles if hasPprof is set. clients decides who gets
+// the metrics of which table. If it is nil, nobody gets any.
+func NewMonitoringMux(
+	registry prometheus.Gatherer, clients *service.Service, checkReadiness func() error, hasPprof bool,
+) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", LimitReports(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))
+	mux.Handle("GET /metrics", newMetricsHandler(registry, clients))
 	mux.Handle("GET /healthz", NewHealthHandler(func() error { return nil }))
 	mux.Handle("GET /readyz", NewHealthHandler(checkReadiness))
 	if hasPprof {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/nodebackend"
@@ -104,12 +105,23 @@ func (l *link) startLogin(header routerlink.Header, body []byte) error {
 	}
 	l.startExchange(header, &l.loginCount, routerlink.MaxLoginCount, func() []byte {
 		proof, err := l.server.verifyLogin(l.getLoginContext(), string(login.User), string(login.Password))
+		l.auditLogin(string(login.User), "", err)
 		if err != nil {
 			return refuse(err)
 		}
 		return metadata.EncodeJSON(routerlink.LoginResult{Proof: proof})
 	}, refuse)
 	return nil
+}
+
+func (l *link) newAuditRecord(user string) audit.Record {
+	return audit.Record{User: user, Address: l.accepted.GetOwner().Address, ViaRouter: true}
+}
+
+func (l *link) auditLogin(user, operation string, err error) {
+	record := l.newAuditRecord(user)
+	record.Event, record.Operation = audit.EventLogin, operation
+	l.server.service.GetAuditLog().Add(record.WithResult(err))
 }
 
 // verifyLogin also asks the leader, because a node that is behind may accept an old password, or the right one under its

@@ -87,6 +87,7 @@ func (l *link) checkRequest(request *api.Request) error {
 	case !request.Kind.IsRead() && request.Consistency != api.Linearizable:
 		return errors.New("only a read has a consistency level")
 	case request.Kind != api.KindWrite:
+		l.auditRequest(request)
 		return nil
 	case request.Fingerprint == 0:
 		return errors.New("a write has no fingerprint")
@@ -102,10 +103,23 @@ func (l *link) checkRequest(request *api.Request) error {
 		}
 		l.server.service.GetCodec().ReplaceUndecodable(request.Operations)
 	}
-	if auth.CheckRequest(l.server.service.GetState(), request) == nil {
+	if l.auditRequest(request) {
 		l.server.service.GetCodec().SampleStored(request.Operations)
 	}
 	return nil
+}
+
+// auditRequest records a denial or an export by this node's state, because a router need not keep an audit log. The
+// leader decides the reply.
+func (l *link) auditRequest(request *api.Request) (isAllowed bool) {
+	s := l.server.service
+	denial := auth.CheckRequest(s.GetState(), request)
+	if denial != nil && denial.Code == api.CodeNoPerm {
+		s.AuditRequest(l.newAuditRecord(request.User), request, denial)
+	} else if denial == nil && service.IsExport(request) {
+		s.AuditRequest(l.newAuditRecord(request.User), request, nil)
+	}
+	return denial == nil
 }
 
 // usesInternalTable matters in a cluster without users, whose leader checks no right.

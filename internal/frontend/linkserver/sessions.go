@@ -28,6 +28,8 @@ const (
 	maxPendingCount = 64
 	// maxChangeCount session messages share one visit to the loop.
 	maxChangeCount = 1024
+	// sessionOperation marks the opening of a session in the audit log.
+	sessionOperation = "session"
 )
 
 // ownSessionID names the login of the link's connection, which is anonymous unless the router is of release 0.4.0.
@@ -95,6 +97,7 @@ func (l *link) openSession(id uint64, requested *routerlink.Session) error {
 	case isUnknown && state.Version < requested.StateVersion:
 		return nodebackend.ErrStateLag
 	case isUnknown || service.HasCode(err, api.CodeNoAuth):
+		l.auditLogin(name, sessionOperation, errNoSession)
 		// No state accepts this identity, so the next update reports the session as ended.
 		t.changes = append(t.changes, sessionChange{id, &auth.Identity{Name: name}})
 		return nil
@@ -103,6 +106,7 @@ func (l *link) openSession(id uint64, requested *routerlink.Session) error {
 	case t.userCounts[name] >= maxUserSessionCount:
 		return fmt.Errorf("a link has %d sessions of user %q, which is the limit", t.userCounts[name], name)
 	}
+	l.auditLogin(name, sessionOperation, nil)
 	t.open[id] = session{identity, identity.GetCredential()}
 	t.userCounts[name]++
 	t.changes = append(t.changes, sessionChange{id, &identity})

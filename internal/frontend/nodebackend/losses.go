@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // lossCursorFormat takes the offset of a record in metadata.State.Losses, which only grows, and the index after which
@@ -27,23 +28,24 @@ func (b *Backend) ListLosses(ctx context.Context, a service.Access, cursor strin
 	if err != nil {
 		return nil, err
 	}
+	names := auth.NewVisibility(state, a.GetIdentity().Name).MaskState()
 	losses := []service.Loss{}
 	if cursor != "" {
 		offset, afterIndex, err := parseLossCursor(cursor, len(state.Losses))
 		if err != nil {
 			return nil, err
 		}
-		return b.appendLossPage(losses, state, offset, afterIndex)
+		return b.appendLossPage(losses, state, names, offset, afterIndex)
 	}
 	for offset := range state.Losses {
-		if losses, err = b.appendLossPage(losses, state, offset, 0); err != nil {
+		if losses, err = b.appendLossPage(losses, state, names, offset, 0); err != nil {
 			return nil, err
 		}
 	}
 	for _, fence := range state.Fences {
 		losses = append(losses, service.Loss{
 			Epoch: fence.Epoch, AfterIndex: fence.AfterIndex,
-			Tables: state.GetTableNames(fence.GetTables()), State: "in_doubt", Time: fence.StartMicros / 1000,
+			Tables: names.GetTableNames(fence.GetTables()), State: "in_doubt", Time: fence.StartMicros / 1000,
 		})
 	}
 	return losses, nil
@@ -73,8 +75,9 @@ func parseLossCursor(cursor string, recordCount int) (offset int, afterIndex uin
 
 // appendLossPage appends an element for each run of one page of state.Losses[offset], and one for the rest of that
 // record. So a client that follows no cursor still sees every lost write, and is told of no survivor that it is lost.
+// names is state as auth.Visibility.MaskState returns it.
 func (b *Backend) appendLossPage(
-	losses []service.Loss, state *metadata.State, offset int, afterIndex uint64,
+	losses []service.Loss, state, names *metadata.State, offset int, afterIndex uint64,
 ) ([]service.Loss, error) {
 	loss := &state.Losses[offset]
 	tables := state.ListLostTables(loss)
@@ -86,7 +89,7 @@ func (b *Backend) appendLossPage(
 		return nil, fmt.Errorf("cannot read which writes of epoch %d are lost: %w", loss.Epoch, err)
 	}
 	element := service.Loss{
-		Epoch: loss.Epoch, LastEpoch: loss.LastEpoch, Tables: state.GetTableNames(tables), State: "lost",
+		Epoch: loss.Epoch, LastEpoch: loss.LastEpoch, Tables: names.GetTableNames(tables), State: "lost",
 		Time: loss.UnixMicros / 1000, Possible: loss.IsPossible, UndecidedCount: loss.Undecided.Count,
 	}
 	if loss.LastEpoch != 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
@@ -92,6 +93,8 @@ func RefuseInput(input []byte, reason error) (reply []byte, isHandshake bool) {
 
 // denyAccess answers a command of a client without access.
 func (d *dispatcher) denyAccess(specification *commandSpecification, accessErr error) {
+	c := d.connection
+	c.service.AuditDenial(audit.Record{User: c.identity.Name, Address: c.owner.Address}, accessErr)
 	if specification.changesMode {
 		_, _ = specification.run(d, service.Access{}, d.arguments[1:])
 	}

@@ -39,7 +39,9 @@ var StartupOperations = []string{api.AdminStatus, api.AdminDeclareLost, api.Admi
 
 // RunAdmin runs an administrative operation. body and the result are JSON.
 func (a Access) RunAdmin(ctx context.Context, operation string, body []byte) ([]byte, error) {
-	return a.service.backend.RunAdmin(ctx, a, operation, body)
+	result, err := a.service.backend.RunAdmin(ctx, a, operation, body)
+	a.auditOperation(operation, body, err)
+	return result, err
 }
 
 // GetMaxAdminBytes returns the size of the largest argument that RunAdmin accepts from this user.

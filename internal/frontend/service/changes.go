@@ -36,6 +36,9 @@ func (a Access) ReadChanges(
 	page, err = a.readPage(ctx, request)
 	if err != nil {
 		turn.Release()
+		record := a.newAuditRecord("changes")
+		record.Table = request.Table
+		a.service.AuditDenial(record, err)
 	}
 	return page, turn, err
 }

@@ -37,7 +37,13 @@ func (s *Service) Authenticate(ctx context.Context, name, password string) (auth
 	class := strconv.FormatBool(accepted.HasFailedLogin.Load())
 	ctx = fairshare.WithOwner(ctx, fairshare.Owner{User: class, Address: accepted.GetOwner().Address})
 	identity, err := s.backend.VerifyPassword(ctx, state, name, password)
-	accepted.HasFailedLogin.Store(err != nil)
+	// Every HTTP request has a password, but only a change of the connection's user is a new login.
+	if accepted.HasFailedLogin.Swap(err != nil) || err != nil || accepted.LastLoginName.Load() != name {
+		if err == nil {
+			accepted.LastLoginName.Store(name)
+		}
+		s.auditLogin(name, accepted.GetOwner().Address, err)
+	}
 	if HasCode(err, api.CodeNoAuth) {
 		s.CountFailedLogin()
 	}

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/codec/stages"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -46,6 +47,8 @@ type Config struct {
 	RequireAuth bool
 	// Stages receives the stage times of clients' writes. The default is a new one.
 	Stages *stages.Recorder
+	// Audit may be nil.
+	Audit *audit.Log
 }
 
 // Stats is a snapshot of a Service's load and counters.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
@@ -50,6 +51,9 @@ func (s *Service) FinishCall(call *gateway.Call, isFromClient bool) {
 		s.stats.SuccessCount++
 	default:
 		s.stats.ErrorCounts[response.Error.Code]++
+		if isDenial(response.Error) {
+			s.AuditRequest(audit.Record{User: call.Request.User, Address: call.Address}, &call.Request, response.Error)
+		}
 	}
 	if response.Error != nil && HasClientID(call) {
 		response.Error = response.Error.ExplainToResender(call.IDText)

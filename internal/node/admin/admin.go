@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/loglimit"
 	"github.com/tervola/quorate/internal/base/strictjson"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/metadata"
@@ -28,9 +26,6 @@ import (
 
 // leaderApplyTimeout bounds the wait for the write leader to confirm a catalog change. It spans a failover.
 const leaderApplyTimeout = 3 * time.Second
-
-// The log holds that many characters of the argument of a change, and of an operation that changed nothing.
-const maxChangeLogLength, maxAttemptLogLength = 8192, 512
 
 // Cluster is a node's access to its cluster. Its methods are safe for concurrent use.
 type Cluster interface {
@@ -91,25 +86,16 @@ type Health struct {
 }
 
 // Handler implements nodebackend.Admin.
-type Handler struct {
-	cluster Cluster
-	logger  *slog.Logger
-	// limitedLogger takes the operations that changed nothing, which a client can repeat without bound.
-	limitedLogger *slog.Logger
-}
+type Handler struct{ cluster Cluster }
 
-// New returns a Handler that logs every change, and at a limited rate every attempt at one, to logger.
-func New(cluster Cluster, logger *slog.Logger) *Handler {
-	return &Handler{cluster, logger, loglimit.New(logger)}
-}
+// New returns a Handler. Package service records its operations in the audit log.
+func New(cluster Cluster) *Handler { return &Handler{cluster} }
 
 // call is one operation in progress.
 type call struct {
 	Cluster
 	ctx  context.Context
 	user string
-	// auditDetail is the argument, without secrets, of an operation that needs the admin right.
-	auditDetail any
 	// author is the access that requireAdmin has checked.
 	author      *metadata.Author
 	hasProposed bool
@@ -182,7 +168,7 @@ func newOperation[Argument, Result any](run func(*call, Argument) (Result, error
 // newClusterOperation returns an operation that needs the admin right on every table.
 func newClusterOperation[Argument, Result any](run func(*call, Argument) (Result, error)) operation {
 	return newOperation(func(c *call, argument Argument) (any, error) {
-		if err := c.requireAdmin(auth.AllTables, argument); err != nil {
+		if err := c.requireAdmin(auth.AllTables); err != nil {
 			return nil, err
 		}
 		return run(c, argument)
@@ -202,8 +188,8 @@ func (h *Handler) Handle(ctx context.Context, user, name string, body []byte) ([
 	if err == nil {
 		err = c.checkResult(name)
 	}
-	if c.auditDetail != nil {
-		h.logOperation(c, name, err)
+	if failure, isReply := errors.AsType[*api.Error](err); err == nil || (isReply && failure.Code == api.CodeUnknown) {
+		c.recordAction(name, body, err)
 	}
 	if err != nil {
 		return nil, err
@@ -214,32 +200,12 @@ func (h *Handler) Handle(ctx context.Context, user, name string, body []byte) ([
 	return json.Marshal(result)
 }
 
-// listOperations need the admin right, but change nothing.
-var listOperations = []string{api.AdminUserList, api.AdminSlowWrites, api.AdminSlowRequests, api.AdminClientList}
+func (c *call) getVisibility() auth.Visibility { return auth.NewVisibility(c.GetState(), c.user) }
 
-// logOperation has one call site for each kind of line, so that repeating one kind hides no other.
-func (h *Handler) logOperation(c *call, name string, err error) {
-	const message = "administrative operation"
-	detail, _ := json.Marshal(c.auditDetail) // It was decoded from JSON.
-	listAttributes := func(maxLength int) []any {
-		return []any{"user", c.user, "operation", name, "argument", fmt.Sprintf("%.*s", maxLength, detail), "error", err}
-	}
-	failure, isAPIError := errors.AsType[*api.Error](err)
-	switch {
-	case (err == nil && !slices.Contains(listOperations, name)) || (isAPIError && failure.Code == api.CodeUnknown):
-		h.logger.Info(message, listAttributes(maxChangeLogLength)...)
-		c.recordAction(name, detail, err)
-	case isAPIError && failure.Code == api.CodeNoPerm:
-		h.limitedLogger.Info(message, listAttributes(maxAttemptLogLength)...)
-	default:
-		h.limitedLogger.Info(message, listAttributes(maxAttemptLogLength)...)
-	}
-}
-
-// requireAdmin checks the admin right on table, and marks the call to be logged with auditDetail.
-func (c *call) requireAdmin(table string, auditDetail any) error {
+// requireAdmin checks the admin right on table.
+func (c *call) requireAdmin(table string) error {
 	state := c.GetState()
-	c.auditDetail, c.author = auditDetail, state.NewAuthor(c.user, table)
+	c.author = state.NewAuthor(c.user, table)
 	c.ctx = auth.WithRight(c.ctx, auth.Admin, table)
 	// c.author has the passwords of state, which must still include the caller's.
 	if denial := auth.CheckAuthor(state, auth.GetAuthor(c.ctx)); denial != nil {

@@ -1,11 +1,9 @@
 package admin_test
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -26,7 +24,6 @@ type mockCluster struct {
 	admin.Cluster
 	*admin.Handler
 	state      *metadata.State
-	log        bytes.Buffer
 	proposals  []metadata.Command
 	proposeErr error
 	digests    [2]api.ReplicaDigest
@@ -38,7 +35,7 @@ func newMockCluster(t *testing.T, users ...metadata.User) *mockCluster {
 	state, err := metadata.NewState("cluster", members, []metadata.Table{{Name: "events"}}, users)
 	require.NoError(t, err)
 	cluster := &mockCluster{state: state}
-	cluster.Handler = admin.New(cluster, slog.New(slog.NewTextHandler(&cluster.log, nil)))
+	cluster.Handler = admin.New(cluster)
 	return cluster
 }
 
@@ -87,7 +84,7 @@ func runOperation[Result any](t *testing.T, cluster *mockCluster, operation, bod
 	return result
 }
 
-func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
+func TestChangesNeedTheAdminRight(t *testing.T) {
 	cluster := newMockCluster(t, metadata.User{
 		Name: "app", PasswordHash: "hash", Rights: map[string]string{"*": "write", "events": "admin"},
 	})
@@ -102,7 +99,6 @@ func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
 	} {
 		_, err := cluster.Handle(t.Context(), "app", operation, nil)
 		require.ErrorContains(t, err, "NOPERM", operation)
-		assert.Contains(t, cluster.log.String(), "user=app operation="+operation)
 	}
 	assert.Empty(t, cluster.proposals)
 	_, err := cluster.Handle(t.Context(), "app", api.AdminTableDrop, []byte(`{"name": "events"}`))
@@ -130,7 +126,7 @@ func TestPasswordIsNeitherLoggedNorReplicated(t *testing.T) {
 	change := runOperation[api.CatalogChange](t, cluster, "USER.CREATE",
 		`{"name": "root", "password": "secret", "rights": {"*": "ADMIN"}}`)
 	assert.False(t, change.LeaderApplied)
-	assert.NotContains(t, cluster.log.String()+cluster.proposals[0].CreateUser.PasswordHash, "secret")
+	assert.NotContains(t, cluster.proposals[0].CreateUser.PasswordHash, "secret")
 	assert.Equal(t, map[string]string{"*": "admin"}, cluster.proposals[0].CreateUser.Rights)
 }
 

@@ -16,9 +16,6 @@ const archiveStateTimeout = time.Second
 // readArchive asks the leader first. That reveals a node that is cut off, and shows which control state describes
 // the tables, dictionaries and losses of the applied log.
 func (c *call) readArchive(request archive.ReadRequest) ([]byte, error) {
-	if request.After != nil {
-		c.auditDetail = nil // An archiver repeats the operation many times a second.
-	}
 	source := c.GetBackupSource().Archive
 	appliedIndex := source.Store.GetApplied().Index
 	var position, version api.Response

@@ -50,7 +50,6 @@ func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, er
 }
 
 func (c *call) readBackup(request backup.ChunkRequest) ([]byte, error) {
-	c.auditDetail = nil // The start and the end of the backup are logged.
 	return c.GetBackupSource().ReadChunk(request)
 }
 

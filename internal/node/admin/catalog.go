@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +14,11 @@ import (
 )
 
 func (c *call) listTables(struct{}) ([]api.TableSettings, error) {
-	return convertAll(c.GetState().ListClientTables(), func(table metadata.Table) api.TableSettings {
+	visibility := c.getVisibility()
+	tables := slices.DeleteFunc(c.GetState().ListClientTables(), func(table metadata.Table) bool {
+		return visibility.HidesTable(table.Name)
+	})
+	return convertAll(tables, func(table metadata.Table) api.TableSettings {
 		return api.TableSettings{
 			Name: table.Name, DefaultScope: &table.DefaultScope, MinimumRule: &table.MinimumRule,
 			GrantThreshold: (*api.Duration)(&table.GrantThreshold), WriteWhileFenced: &table.WriteWhileFenced,
@@ -50,7 +55,7 @@ func (c *call) dropTable(table api.NameArgument) (api.CatalogChange, error) {
 }
 
 func (c *call) changeTable(settings api.TableChange, command metadata.Command) (api.CatalogChange, error) {
-	if err := c.requireAdmin(settings.Name, settings); err != nil {
+	if err := c.requireAdmin(settings.Name); err != nil {
 		return api.CatalogChange{}, err
 	}
 	if settings.DefaultScope != nil && strings.TrimSpace(*settings.DefaultScope) == "" {

@@ -17,6 +17,5 @@ func (c *call) listConsumers(struct{}) ([]api.Consumer, error) {
 }
 
 func (c *call) dropConsumer(consumer api.NameArgument) (api.CatalogChange, error) {
-	c.auditDetail = consumer
 	return api.CatalogChange{LeaderApplied: true}, c.GetConsumers().DropConsumer(c.ctx, c.user, consumer.Name)
 }

@@ -2,7 +2,6 @@ package admin_test
 
 import (
 	"context"
-	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +32,7 @@ func (c *overtakingCluster) Propose(_ context.Context, command metadata.Command)
 
 func TestCreationThatADropOvertakesIsPreparedAgain(t *testing.T) {
 	cluster := &overtakingCluster{newMockCluster(t), []metadata.Command{{DropTable: "events"}}}
-	handler := admin.New(cluster, slog.New(slog.DiscardHandler))
+	handler := admin.New(cluster)
 	_, err := handler.Handle(t.Context(), "", api.AdminTableCreate, []byte(`{"name": "events"}`))
 	require.NoError(t, err)
 	require.NotZero(t, cluster.state.FindTable("events").ReplacesAfter)

@@ -3,12 +3,15 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 	"github.com/tervola/quorate/internal/node/history"
@@ -34,11 +37,12 @@ func (c *call) Propose(ctx context.Context, command metadata.Command) error {
 }
 
 // recordAction adds an operation that has succeeded, or may have, to the event log, unless it only reads.
-func (c *call) recordAction(name string, argument []byte, err error) {
+func (c *call) recordAction(name string, body []byte, err error) {
 	if !c.hasProposed && !slices.Contains(directActions, name) {
 		return
 	}
-	message := fmt.Sprintf("%s ran %s %s through %s", cmp.Or(c.user, "An anonymous user"), name, argument, c.GetName())
+	message := fmt.Sprintf("%s ran %s %s through %s", cmp.Or(c.user, "An anonymous user"), name,
+		audit.RedactArgument(body), c.GetName())
 	if err != nil {
 		message += ", with an unknown outcome"
 	}
@@ -46,12 +50,16 @@ func (c *call) recordAction(name string, argument []byte, err error) {
 }
 
 // filterEvents removes the operators' actions, which name users and their rights, unless the caller is an
-// administrator.
+// administrator. The text of a fence or a loss names tables, so it needs the read right on every table.
 func (c *call) filterEvents(events []api.ClusterEvent) []api.ClusterEvent {
 	if auth.Authorize(c.GetState(), c.user, auth.Admin, auth.AllTables) == nil {
 		return events
 	}
-	return slices.DeleteFunc(events, func(event api.ClusterEvent) bool { return event.Kind == api.EventOperator })
+	hiddenKinds := []string{api.EventOperator}
+	if c.getVisibility().HidesTable(auth.AllTables) {
+		hiddenKinds = append(hiddenKinds, api.EventFence, api.EventLoss)
+	}
+	return slices.DeleteFunc(events, func(event api.ClusterEvent) bool { return slices.Contains(hiddenKinds, event.Kind) })
 }
 
 // listEvents joins the leader's transitions, which are current, with the history, which may be seconds behind.
@@ -75,6 +83,18 @@ func (c *call) listEvents(leader *api.LeaderStatus) (transitions []api.ScopeEven
 func (c *call) getHistory(argument api.HistoryArgument) (history.Page, error) {
 	page := c.GetHistory().GetPage(argument.Cursor)
 	page.Events = c.filterEvents(page.Events)
+	visibility := c.getVisibility()
+	if !visibility.HidesTable(auth.AllTables) {
+		return page, nil
+	}
+	for i, encoded := range page.Samples {
+		var sample api.Sample
+		if err := json.Unmarshal(encoded, &sample); err != nil {
+			return history.Page{}, err
+		}
+		maps.DeleteFunc(sample.Tables, func(name string, _ api.WriteStats) bool { return visibility.HidesTable(name) })
+		page.Samples[i] = metadata.EncodeJSON(sample)
+	}
 	return page, nil
 }
 

@@ -12,7 +12,7 @@ import (
 var errMissingIndexTable = errors.New("table is required")
 
 func (c *call) createIndex(definition api.IndexDefinition) (api.CatalogChange, error) {
-	if err := c.requireIndexAdmin(definition.Table, definition); err != nil {
+	if err := c.requireIndexAdmin(definition.Table); err != nil {
 		return api.CatalogChange{}, err
 	}
 	if err := index.ValidateFields(definition.Fields); err != nil {
@@ -24,7 +24,7 @@ func (c *call) createIndex(definition api.IndexDefinition) (api.CatalogChange, e
 }
 
 func (c *call) dropIndex(name api.IndexName) (api.CatalogChange, error) {
-	if err := c.requireIndexAdmin(name.Table, name); err != nil {
+	if err := c.requireIndexAdmin(name.Table); err != nil {
 		return api.CatalogChange{}, err
 	}
 	return c.commitCommand(name.Name, metadata.Command{
@@ -32,11 +32,11 @@ func (c *call) dropIndex(name api.IndexName) (api.CatalogChange, error) {
 	})
 }
 
-func (c *call) requireIndexAdmin(table string, auditDetail any) error {
+func (c *call) requireIndexAdmin(table string) error {
 	if table == "" {
 		return errMissingIndexTable
 	}
-	return c.requireAdmin(table, auditDetail)
+	return c.requireAdmin(table)
 }
 
 // listIndexes omits the tables that the user may not read, because a failure names a key.

@@ -31,7 +31,10 @@ func (c *call) planOutage(argument api.PlanArgument) (api.Plan, error) {
 		).WithReason(api.ErrorNoLeader)
 	}
 	p := planner{state: state, leader: &leader, preferred: state.SelectGroup(c.GetPreferredGroup())}
-	return p.computePlan(present, down), nil
+	plan, visibility := p.computePlan(present, down), c.getVisibility()
+	plan.Tables = slices.DeleteFunc(plan.Tables, func(table api.ScopeEffect) bool { return visibility.HidesTable(table.Name) })
+	plan.Fences = slices.DeleteFunc(plan.Fences, func(fence api.PossibleFence) bool { return visibility.HidesTable(fence.Table) })
+	return plan, nil
 }
 
 // selectNodes prefers a node to a group of the same name.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"syscall"
 	"testing"
 
@@ -45,7 +44,7 @@ func TestSlowNodeDoesNotExcuseACommandThatStopsWrites(t *testing.T) {
 			state, err := metadata.NewState("cluster", members, tables, nil)
 			require.NoError(t, err)
 			state.Leader = state.FindMember("a1").ID
-			cluster.state, cluster.Handler = state, admin.New(cluster, slog.New(slog.DiscardHandler))
+			cluster.state, cluster.Handler = state, admin.New(cluster)
 			setDefaultScope := func(table, scope string) error {
 				body := fmt.Appendf(nil, `{"name": %q, "default_scope": %q}`, table, scope)
 				_, err := cluster.Handle(t.Context(), "", api.AdminTableAlter, body)
@@ -96,7 +95,7 @@ func TestOperationWhoseProbesAreCancelledIsRefused(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			cluster := &interruptedCluster{slowCluster{slowState: "streaming"}, cancel}
-			cluster.state, cluster.Handler = state, admin.New(cluster, slog.New(slog.DiscardHandler))
+			cluster.state, cluster.Handler = state, admin.New(cluster)
 			_, err = cluster.Handle(ctx, "", operation, []byte(body))
 			require.Equal(t, api.ErrorClosing, api.GetErrorReason(err), err)
 			require.Empty(t, cluster.proposals)

@@ -24,7 +24,7 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 	// Without an answer the status is zero, and listWarnings says so.
 	leader, _ := c.fetchLeaderStatus(leaderStatusTimeout)
 	leader = c.verifyStreamingReplicas(leader)
-	state, awaited := c.GetState(), c.GetAwaited()
+	state, awaited := c.getVisibility().MaskState(), c.GetAwaited()
 	nodes, healths := c.describeNodes(state, leader.Replicas)
 	unreachable := findUnreachable(state, nodes)
 	status := api.ClusterStatus{

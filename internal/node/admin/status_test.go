@@ -3,7 +3,6 @@ package admin_test
 import (
 	"context"
 	"encoding/json"
-	"log/slog"
 	"syscall"
 	"testing"
 
@@ -51,7 +50,7 @@ func TestExitedReplicaIsNotStreaming(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := &test.cluster
 			cluster.mockCluster = newMockCluster(t)
-			cluster.Handler = admin.New(cluster, slog.New(slog.DiscardHandler))
+			cluster.Handler = admin.New(cluster)
 			status := runOperation[api.ClusterStatus](t, cluster.mockCluster, api.AdminStatus, "{}")
 			require.Equal(t, test.expectedState, status.Nodes[1].State)
 		})

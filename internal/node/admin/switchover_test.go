@@ -2,7 +2,6 @@ package admin_test
 
 import (
 	"context"
-	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,7 +33,7 @@ func TestSwitchoverIsRefusedOnlyByTheLeader(t *testing.T) {
 		nil: "^UNKNOWN .* a1 leads",
 	} {
 		cluster := &switchingCluster{mockCluster: newMockCluster(t), switchErr: switchErr}
-		handler := admin.New(cluster, slog.New(slog.DiscardHandler))
+		handler := admin.New(cluster)
 		_, err := handler.Handle(t.Context(), "", api.AdminSwitchover, []byte(`{"name": "a2", "confirm": true}`))
 		require.Regexp(t, expected, err)
 	}
@@ -48,7 +47,7 @@ func (cancellingCluster) Execute(context.Context, *api.Request) (api.Response, e
 }
 
 func TestCancelledSwitchoverIsRefused(t *testing.T) {
-	handler := admin.New(cancellingCluster{newMockCluster(t)}, slog.New(slog.DiscardHandler))
+	handler := admin.New(cancellingCluster{newMockCluster(t)})
 	_, err := handler.Handle(t.Context(), "", api.AdminSwitchover, []byte(`{"name": "a2", "confirm": true}`))
 	require.ErrorContains(t, err, "REFUSED the handover was cancelled")
 }

@@ -3,7 +3,6 @@ package admin_test
 import (
 	"context"
 	"encoding/json"
-	"log/slog"
 	"strings"
 	"testing"
 
@@ -69,7 +68,7 @@ func TestFinalizationNeedsEveryNodeAndRouterUpgraded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := &upgradingCluster{newMockCluster(t), test.healths, map[string]api.Release{"a2": api.TestRelease}}
-			handler := admin.New(cluster, slog.New(slog.DiscardHandler))
+			handler := admin.New(cluster)
 			encoded, err := handler.Handle(t.Context(), "", api.AdminUpgradeStatus, nil)
 			require.NoError(t, err)
 			var status api.UpgradeStatus
@@ -106,7 +105,7 @@ func TestOnlyAnAdministratorSeesTheRoutersAddresses(t *testing.T) {
 		},
 	}
 	for user, seesAddress := range map[string]bool{"operator": true, "service": false} {
-		encoded, err := admin.New(cluster, slog.New(slog.DiscardHandler)).Handle(t.Context(), user, api.AdminUpgradeStatus,
+		encoded, err := admin.New(cluster).Handle(t.Context(), user, api.AdminUpgradeStatus,
 			nil)
 		require.NoError(t, err)
 		assert.Contains(t, string(encoded), "a router at")
@@ -135,7 +134,7 @@ func TestFinalizationNeedsTheNodeThatADemotionHasDeleted(t *testing.T) {
 	healths := map[string]admin.Health{"a1": next, "a2": next, "a3": {Release: api.GetRelease()}}
 	cluster := &upgradingCluster{mockCluster: newMockCluster(t), healths: healths}
 	cluster.state.Departing, cluster.state.Demoted = "a3", &metadata.Member{ID: 2, Name: "a3", Group: "a"}
-	_, err := admin.New(cluster, slog.New(slog.DiscardHandler)).Handle(t.Context(), "", api.AdminUpgradeFinalize, nil)
+	_, err := admin.New(cluster).Handle(t.Context(), "", api.AdminUpgradeFinalize, nil)
 	require.ErrorContains(t, err, "node a3 runs release")
 	require.Empty(t, cluster.proposals)
 }

@@ -103,17 +103,11 @@ func (c *call) dropUser(user api.NameArgument) (api.CatalogChange, error) {
 
 // prepareUser authorizes a change of a user, and returns it with canonical rights and a hashed password.
 func (c *call) prepareUser(definition userArgument) (user *metadata.User, err error) {
-	password, changeCount := string(cmp.Or(definition.Password, definition.AddPassword)), 0
-	for _, secret := range []*strictjson.NonEmptyString{&definition.Password, &definition.AddPassword} {
-		if *secret != "" {
-			*secret = "(redacted)"
-			changeCount++
-		}
-	}
-	if err := c.requireAdmin(auth.AllTables, definition); err != nil {
+	if err := c.requireAdmin(auth.AllTables); err != nil {
 		return nil, err
 	}
-	if changeCount > 1 || (changeCount > 0 && definition.DropOldPassword) {
+	password := string(cmp.Or(definition.Password, definition.AddPassword))
+	if (definition.Password != "" && definition.AddPassword != "") || (password != "" && definition.DropOldPassword) {
 		return nil, errors.New("expected at most one of password, add_password and drop_old_password")
 	}
 	user = &metadata.User{Name: definition.Name, Rights: map[string]string{}}
