@@ -197,3 +197,10 @@ groups:
         annotations:
           summary: "The change feed's consumer {{ $labels.consumer }} is over a minute behind."
           runbook: docs/guide/feed.md
+
+      - alert: QuorateAuditLogFailing
+        expr: increase(quorate_audit_lost_lines_total[5m]) > 0 or min_over_time(quorate_audit_queued_lines[1m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log."
+          runbook: docs/operations/audit.md#a-failing-disk

@@ -115,6 +115,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Silent resends](silent-resends.md) | What Redis libraries resend, and why a refused resend is `UNKNOWN` |
 | [Requests in sockets](client-request-age.md) | Pauses, partitions and backpressure must not keep a request beyond its ID |
 | [Connection modes](connection-modes.md) | Commands after a failed `MULTI`, `SELECT` or `AUTH` |
+| [Audit log](audit-log.md) | What is recorded, and how a flood is bounded without losing a change |
 | [Revocation](revocation.md) | Ending access in progress, and on a node with outdated users; `LOSSES` |
 | [Go client](go-client.md) | What an error means after a resend, and where its `SINCE` comes from |
 | [Strict JSON](strict-json.md) | Null and repeated fields are errors; a test derived from the OpenAPI file |

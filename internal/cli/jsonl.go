@@ -47,7 +47,7 @@ const exportGCPercent = 800
 
 // ExportCommand is `quorate export`.
 type ExportCommand struct {
-	Tables []string        `arg:"" optional:"" name:"table" help:"Table names (default: every table)."`
+	Tables []string        `arg:"" optional:"" name:"table" help:"Table names (default: every table that the user may read)."`
 	Output string          `default:"-" placeholder:"FILE" help:"New file to write (default: standard output)."`
 	Rate   config.ByteSize `default:"50MB" help:"Bytes per second to export from a cluster; 0 for no limit."`
 	ReadFlags

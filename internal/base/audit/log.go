@@ -94,9 +94,9 @@ func (l *Log) Add(record Record) {
 	}
 }
 
-// ListCollectors returns the metrics of a Log that has a file.
+// ListCollectors returns the metrics of l.
 func (l *Log) ListCollectors() []prometheus.Collector {
-	if l == nil || l.records == nil {
+	if l == nil {
 		return nil
 	}
 	return []prometheus.Collector{l.lostCount, l.suppressedCount, prometheus.NewGaugeFunc(prometheus.GaugeOpts{

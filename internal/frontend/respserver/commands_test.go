@@ -192,3 +192,18 @@ func TestChangesRefusesLongNamesBeforeItWaits(t *testing.T) {
 	require.Contains(t, client.RunCommand("CHANGES", "1:2", "CONSUMER", name), "-ERR invalid consumer name")
 	require.Contains(t, client.RunCommand("CHANGES", "1:2", "TABLE", name), "-ERR the table name has 100000 bytes")
 }
+
+func TestLossesMaskHiddenTables(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	node.SetState(metadata.State{
+		Users:  []metadata.User{newUser(t, "app", map[string]string{"events": "read"})},
+		Tables: []metadata.Table{{ID: 1, Name: "events"}, {ID: 2, Name: "salaries"}},
+		Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5, Tables: []api.TableID{1, 2}, IsListed: true}},
+		Fences: []metadata.Fence{{Epoch: 2, AfterIndex: 9, Grants: []metadata.Grant{{Tables: []api.TableID{2}}}}},
+	})
+	client := respservertest.Dial(t, node)
+	require.Equal(t, "OK", client.RunInline("AUTH app secret"))
+	require.Equal(t,
+		"[[epoch :1 after_index :5 tables [events #2] state lost] [epoch :2 after_index :9 tables [#2] state in_doubt]]",
+		client.RunInline("LOSSES"))
+}

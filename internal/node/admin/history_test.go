@@ -67,3 +67,28 @@ func TestAdviceRefusesInvalidArguments(t *testing.T) {
 		assert.ErrorContains(t, err, expected, argument)
 	}
 }
+
+func TestStatusMasksHiddenTables(t *testing.T) {
+	cluster := newMockCluster(t,
+		metadata.User{Name: "reader", PasswordHash: "hash", Rights: map[string]string{"*": "read"}},
+		metadata.User{Name: "app", PasswordHash: "hash", Rights: map[string]string{"sailings": "read"}})
+	previous, state := *cluster.state, cluster.state
+	state.Tables = append(state.Tables, metadata.Table{ID: 8, Name: "sailings"}, metadata.Table{ID: 9, Name: "salaries"})
+	state.Grants = []metadata.Grant{{Epoch: 1, Tables: []api.TableID{8, 9}}}
+	state.Fences = []metadata.Fence{{Epoch: 1, Grants: state.Grants}}
+	state.Losses = []metadata.Loss{{Epoch: 1, Tables: []api.TableID{8, 9}}}
+	for _, event := range history.ListChanges(&previous, state) {
+		cluster.RecordEvent(event)
+	}
+	for _, operation := range []string{api.AdminStatus, api.AdminHistory} {
+		complete, err := cluster.Handle(t.Context(), "reader", operation, nil)
+		require.NoError(t, err)
+		assert.Contains(t, string(complete), "salaries")
+		masked, err := cluster.Handle(t.Context(), "app", operation, nil)
+		require.NoError(t, err)
+		assert.NotContains(t, string(masked), "salaries")
+		if operation == api.AdminStatus {
+			assert.Contains(t, string(masked), `["sailings","#9"]`)
+		}
+	}
+}

@@ -14,6 +14,10 @@ func forceCondition(name, file, condition string) mutation {
 }
 
 var mutations = []mutation{
+	// The audit log, and the tables that reports name.
+	disableCondition("audit_redacts_arguments", "base/audit/record.go", "!slices.Contains(publicFields, strings.ToLower(fmt.Sprint(name)))"),
+	disableCondition("audit_limits_an_address", "base/audit/window.go", "w.classCounts[own] >= maxAddressFailureCount"),
+	forceCondition("reports_mask_tables", "metadata/auth/visibility.go", "!v.HidesTable(AllTables)"),
 	// Routers' sessions.
 	disableCondition("token_is_verified", "metadata/auth/token.go", "!hmac.Equal(token, IssueToken(state, identity, password))"),
 	{"unknown_session_is_denied", "frontend/linkserver/sessions.go", `request.Author = "", auth.DeniedCredential, nil`, `request.Author = "", 0, nil`},
