@@ -4,7 +4,7 @@
 to the process's log, but without the client's address, only on nodes, and behind a rate limit that dropped denials.
 
 **Decision.** Package `service`, through which every protocol of a node and a router passes, adds records to one `audit.Log`. The `auditDetail` of package `admin` is gone.
-An allowed write pays two comparisons. A login pays a mutex and a map lookup, once for each connection.
+An allowed write pays one comparison. A login pays a mutex and a map lookup, once for each connection.
 
 | Question | Options | Choice |
 |---|---|---|
@@ -22,6 +22,10 @@ The writer therefore closes the file after each batch, and the library reopens i
 **Routed actions.** A router need not keep an audit log, so the node also records the logins, denials and exports of a link. It judges them by its own state, because the leader's
 replies pass it undecoded. A node that is behind can thus record a denial that the leader does not make. This costs one check of rights for each routed read; writes had it already.
 
-MEASURED
+**A wrong first version.** It recorded an export when the request passed the check of rights, with the snapshot's ID. But a router leaves that check to the nodes, so it would have recorded
+a denied export as `ok`. And a reader could have invented IDs to use up the quota of exports. The record now follows the reply, and has no ID.
+
+**Measured** by hand on a shared machine, with a router whose log was on a tmpfs of 64 KiB. One connection sent 433,500 denied reads of distinct tables in 7 s. The log got 100 lines for them and one with
+`"count":433400`, 22 KB in all. With that disk full, commands still succeeded, the router logged the error, and the first line afterwards had `"lost_lines_before":91`. The main job was not timed.
 
 **Tests.** `TestAuditLogRecordsEachKindOfAction` (`tests/cli`) and those of `internal/base/audit`, all model-written.

@@ -125,6 +125,7 @@ func TestAuditLogRecordsEachKindOfAction(t *testing.T) {
 		root.withInput(auditPassword).runCommand("user", "create", user)
 		root.runCommand("backup", "--output", filepath.Join(t.TempDir(), "backup"))
 		reader.runCommand("export", "sailings")
+		reader.requireFailure("NOPERM", "export", "salaries")
 		reader.requireFailure("NOPERM", "put", "sailings", "secret-key", "secret-value")
 		reader.requireFailure("NOPERM", "get", "salaries", "secret-key")
 		reader.requireFailure("NOPERM", "changes", "--table", "salaries")
@@ -151,7 +152,7 @@ func TestAuditLogRecordsEachKindOfAction(t *testing.T) {
 			audit.Record{Event: "admin", User: "root", Operation: "user.alter", Result: "ERR"},
 			audit.Record{Event: "backup", User: "root", Operation: "backup.begin", Result: "ok"},
 			audit.Record{Event: "backup", User: "root", Operation: "backup.end", Result: "ok"},
-			audit.Record{Event: "export", User: "reader", Operation: "read", Table: "sailings", Argument: "s", Result: "ok"},
+			audit.Record{Event: "export", User: "reader", Operation: "read", Table: "sailings", Result: "ok"},
 		)
 		require.Contains(t, server.sendRequest("", "/metrics", ""), "quorate_audit_lost_lines_total 0")
 	}
@@ -167,6 +168,7 @@ func TestAuditLogRecordsEachKindOfAction(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, string(content), "user.drop")
 		require.NotContains(t, string(content), "secret")
+		require.NotRegexp(t, `"export".*salaries`, string(content))
 	}
 }
 

@@ -42,7 +42,7 @@ type Record struct {
 	ViaRouter bool   `json:"via_router,omitempty"`
 	Operation string `json:"operation,omitempty"`
 	Table     string `json:"table,omitempty"`
-	// Argument is a result of RedactArgument, or a snapshot's ID.
+	// Argument is a result of RedactArgument.
 	Argument string `json:"argument,omitempty"`
 	Result   string `json:"result"`
 	// Detail is the message of a NOPERM.

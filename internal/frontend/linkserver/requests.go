@@ -116,7 +116,7 @@ func (l *link) auditRequest(request *api.Request) (isAllowed bool) {
 	denial := auth.CheckRequest(s.GetState(), request)
 	if denial != nil && denial.Code == api.CodeNoPerm {
 		s.AuditRequest(l.newAuditRecord(request.User), request, denial)
-	} else if denial == nil && service.IsExport(request) {
+	} else if denial == nil && service.IsExport(request) && s.GetState().FindTable(string(request.Table)) != nil {
 		s.AuditRequest(l.newAuditRecord(request.User), request, nil)
 	}
 	return denial == nil

@@ -43,7 +43,8 @@ func IsExport(request *api.Request) bool {
 	return request.Kind == api.KindRange && request.Consistency == api.AtSnapshot
 }
 
-// AuditRequest records a data request that err denies, or an export that is allowed. client has the user and address.
+// AuditRequest records a data request that err denies, or with a nil err an export. client has the user and address.
+// The record omits the snapshot's ID, with which one reader could use up the quota of distinct exports.
 func (s *Service) AuditRequest(client audit.Record, request *api.Request, err error) {
 	client.Operation, client.Table = "read", string(request.Table)
 	if HasEffect(request) {
@@ -51,10 +52,10 @@ func (s *Service) AuditRequest(client audit.Record, request *api.Request, err er
 	}
 	if err != nil {
 		s.AuditDenial(client, err)
-	} else if IsExport(request) {
-		client.Event, client.Argument = audit.EventExport, request.Snapshot.ID.String()
-		s.config.Audit.Add(client.WithResult(nil))
+		return
 	}
+	client.Event = audit.EventExport
+	s.config.Audit.Add(client.WithResult(nil))
 }
 
 func (s *Service) auditLogin(name string, address netip.Addr, err error) {

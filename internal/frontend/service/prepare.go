@@ -45,10 +45,8 @@ func (a *Access) PrepareCall(ctx context.Context, call *gateway.Call, admission 
 		// The calls of one read have the same ReadAt, and so share one confirmation.
 		err = a.ReviewDenial(ctx, input.ReadAt, err, func() error { return a.prepareRequest(&call.Request, call.IDText) })
 	}
-	if err != nil || IsExport(&call.Request) {
-		a.service.AuditRequest(a.newAuditRecord(""), &call.Request, err)
-	}
 	if err != nil {
+		a.service.AuditRequest(a.newAuditRecord(""), &call.Request, err)
 		return explainToResender(&call.Request, call.IDText, err)
 	}
 	admittedAt := input.ReadAt - input.Delay

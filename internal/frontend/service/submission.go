@@ -49,6 +49,9 @@ func (s *Service) FinishCall(call *gateway.Call, isFromClient bool) {
 	case !isFromClient:
 	case response.Error == nil:
 		s.stats.SuccessCount++
+		if IsExport(&call.Request) {
+			s.AuditRequest(audit.Record{User: call.Request.User, Address: call.Address}, &call.Request, nil)
+		}
 	default:
 		s.stats.ErrorCounts[response.Error.Code]++
 		if isDenial(response.Error) {
