@@ -731,3 +731,34 @@ In the simulator, with 30 ms between groups, a `group_strict` write takes up to 
 
 `docs/results.md` has the runs of 729b04b4 against bbe9588a. The commit has final errors, the pinned versions and requests that pass a slow read, but not the batched reads. Their gains were not
 separated. The first run of 0.4.0 had 6.6% steal, and p99s of up to 1,147 ms in 100 ms intervals far from either fault. No run of 729b04b4 had an interval above 58 ms away from the leader's death. Each run had one election after the first, so no leader resigned needlessly at the full rate.
+
+## With the value log as the only layout
+
+`docs/results.md` has the runs of c40e1154 against bbe9588a. The earlier figures that they replace, each from three runs of the same job:
+
+| Build | p50 | Worst window at the failover | CPU per write, µs | Steal, % |
+|---|---|---|---|---|
+| 729b04b4, blob files | 6.3, 5.6, 5.6 | 918, 467, 459 | 176, 173, 173 | 1.3, 0.4, 0.3 |
+| f7245eaf, blob files | 12.3, 7.7, 5.6 | ∞ with 288,276 refusals, 1,540, 516 | 186, 168, 173 | 10.1, 6.2, 0.1 |
+| f7245eaf, value log | 6.9, 5.7, 5.2 | 311, 254, 291 | 160, 161, 157 | 5.5, 0.2, 0.1 |
+
+So all later work on the leader and the routers left the CPU per write of a 90 s run where the value log had put it. Runs of 5 to 10 s show 137 to 145 µs, before the store's background work starts.
+
+The two layouts on three nodes of 700 MiB at 5a71f098, with 12 million rows and 60,000 writes/s across a switchover; and one store of 11 million rows in 480 MiB at 877f6f12:
+
+| Measure | Value log | Blob files |
+|---|---|---|
+| p99; worst window | 15, 16, 17; 29, 41, 49 | 598, 225, 47; ∞ with 30,257 refusals, 1,114, 672 |
+| CPU per write outside the generators, µs | 150, 156, 157 | 237, 241, 203 |
+| One store: CPU per cold read, µs | 29.6, 28.2, 30.3 | 307, 341, 310 |
+| Other CPU per write, µs; bytes written | 12.8, 10.8, 11.6; 575, 502, 502 | 27.5, 27.0, 26.7; 954, 859, 917 |
+| Scan in key order, 1,000 rows/s | 176, 160, 156 | 570, 645, 598 |
+
+At 29a3bb64 with the value log, one run of 28 s under each replica fault had worst windows of 31 (kill), 26 (pause), 34 (slow link), 31 (slow disk), 28 (bandwidth cap) and 27 ms (flapping).
+In the slowest 1%, 6 to 7 ms were spent behind earlier requests of the same client.
+
+## Tests that failed on a starved machine
+
+- `TestEveryConsumerGetsExactlyItsChanges` needs 23 s of its 60 under the race detector, because a cache of one chunk decodes the log for each change. Its timeout is now per change.
+- `TestExportNamesTheRefusedRenewalOfItsExpiredSnapshot` assumed that its snapshot had an age above 0 when the export renewed it. It now waits for that. Neither replacement has had a second review.
+- `TestUnresponsiveGatewayCausesResendsWithSameID` failed in two runs under the race detector, at a load average of up to 230 and with 46% steal. Its clients resend after 400 ms, and its mock gateways did not recover within 20 s. That resembles F69. It passes by itself, and is unchanged.

@@ -71,7 +71,7 @@ The blob layout's backlog was growing, so its last figures understate. No run ha
 
 ## Against the blob layout
 
-[The results](../docs/results.md#the-value-log) have both comparisons: three nodes at 5a71f098, and one store at 877f6f12. They precede the fixes of [the independent check](checks-0.5.0-value-log.md).
+[The measurement log](measurement-log.md#with-the-value-log-as-the-only-layout) has both comparisons: three nodes at 5a71f098, and one store at 877f6f12. They precede the fixes of [the independent check](checks-0.5.0-value-log.md).
 
 - **The refusals after a handover are a cold successor.** With blob files, the typical 100 ms interval had a p99 of 23 to 48 ms, and each run's worst window, 672 ms or more, came with `prefetch` at 60 to 127 ms in the slowest 1%.
   In two of the runs the timeline puts it at the switchover. With the value log, the successor's index is already filled, and no window exceeded 49 ms. That the cause is the successor's caches is my inference.

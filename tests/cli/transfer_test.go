@@ -106,6 +106,8 @@ func TestExportNamesTheRefusedRenewalOfItsExpiredSnapshot(t *testing.T) {
 	})
 	snapshot, err := c.database.TakeSnapshot(t.Context(), 10*time.Second)
 	require.NoError(t, err)
+	// At an age of 0 by the lower bound of the cluster time, the export's renewal would not count as a long lease.
+	time.Sleep(time.Second)
 	readOptions := client.ReadOptions{At: snapshot.ID}
 	output := blockingWriter{func() {
 		waitUntil(t, func() bool {

@@ -76,8 +76,6 @@ func TestEveryConsumerGetsExactlyItsChanges(t *testing.T) {
 					time.Sleep(pause)
 				})
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
 			var consumers sync.WaitGroup
 			defer consumers.Wait()
 			for range 60 {
@@ -95,6 +93,13 @@ func TestEveryConsumerGetsExactlyItsChanges(t *testing.T) {
 					}
 				}
 				consumers.Go(func() {
+					// The timeout is per change, because a small cache makes the total depend on the CPU. It is below
+					// the longer Block, so a missed wakeup fails.
+					const changeTimeout = 45 * time.Second
+					ctx, cancel := context.WithCancel(t.Context())
+					defer cancel()
+					timer := time.AfterFunc(changeTimeout, cancel)
+					defer timer.Stop()
 					for len(actual) < len(expected) && ctx.Err() == nil {
 						page, err := f.ReadChanges(ctx, request)
 						if !assert.NoError(t, err) {
@@ -102,6 +107,7 @@ func TestEveryConsumerGetsExactlyItsChanges(t *testing.T) {
 						}
 						for _, change := range page.Changes {
 							actual = append(actual, fmt.Sprintf("%v %s %s", change.Position, change.Table, change.Key))
+							timer.Reset(changeTimeout)
 						}
 						request.After = page.Next
 					}
