@@ -762,3 +762,4 @@ In the slowest 1%, 6 to 7 ms were spent behind earlier requests of the same clie
 - `TestEveryConsumerGetsExactlyItsChanges` needs 23 s of its 60 under the race detector, because a cache of one chunk decodes the log for each change. Its timeout is now per change.
 - `TestExportNamesTheRefusedRenewalOfItsExpiredSnapshot` assumed that its snapshot had an age above 0 when the export renewed it. It now waits for that. Neither replacement has had a second review.
 - `TestUnresponsiveGatewayCausesResendsWithSameID` failed in two runs under the race detector, at a load average of up to 230 and with 46% steal. Its clients resend after 400 ms, and its mock gateways did not recover within 20 s. That resembles F69. It passes by itself, and is unchanged.
+- In the second of those runs, four concurrent cases of `TestOneDiskFaultAbandonsNoAcknowledgedWrite` did not reach a leader without a fence in time. Their nodes logged that the round trip was too long for the lease. I infer starvation, and the test is unchanged.
