@@ -763,3 +763,16 @@ In the slowest 1%, 6 to 7 ms were spent behind earlier requests of the same clie
 - `TestExportNamesTheRefusedRenewalOfItsExpiredSnapshot` assumed that its snapshot had an age above 0 when the export renewed it. It now waits for that. Neither replacement has had a second review.
 - `TestUnresponsiveGatewayCausesResendsWithSameID` failed in two runs under the race detector, at a load average of up to 230 and with 46% steal. Its clients resend after 400 ms, and its mock gateways did not recover within 20 s. That resembles F69. It passes by itself, and is unchanged.
 - In the second of those runs, four concurrent cases of `TestOneDiskFaultAbandonsNoAcknowledgedWrite` did not reach a leader without a fence in time. Their nodes logged that the round trip was too long for the lease. I infer starvation, and the test is unchanged.
+- `TestUndoneRevocationDeniesNoWaitingRead` did not wait until its `CHANGES` was blocked. By my reading, one that starts after the right has been granted again rightly keeps blocking. The test now waits; that has had no second review.
+
+## First runs of the new features on 32 cores
+
+Single runs at ff8ffa6c on tmpfs, with nine data nodes and six routers unless stated.
+
+| Load | Target | Measured | Steal, % |
+|---|---|---|---|
+| `--workload documents` at 90,000 writes/s, 60,000 connections, 20 s | All served | **56,200/s served, 810,357 refusals.** 368 µs a write; `prefetch` took 31 ms on average | 2.2 |
+| The same with `--hot-key-share 1` at 20,000/s, 10 s | 20,000/s | All served; p99 12 ms | 0.1 |
+| Three data nodes, pipelined, three runs of 8 s | 500,000/s | **375,000, 351,000 and 361,000/s** | 1.5 to 3 |
+| `import` of 2 million rows of 1 KB | 200,000/s | **179,000/s** | Not recorded |
+| 2,000 feed consumers at 40,000 writes/s | p99 of 100 ms | **171 ms;** the writes' own p99 was 161 | Not recorded |

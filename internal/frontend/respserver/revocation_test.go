@@ -81,6 +81,7 @@ func TestUndoneRevocationDeniesNoWaitingRead(t *testing.T) {
 	require.Equal(t, "OK", answered.RunInline("AUTH app secret"))
 	require.Equal(t, "OK", unanswered.RunInline("AUTH app secret"))
 	answered.SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
+	respservertest.WaitUntil(t, func() bool { return node.FeedReadCount.Load() == 1 })
 	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().SuccessCount == 1 })
 
 	node.SetState(metadata.State{Version: 1, Users: users, Leader: api.NoNode})

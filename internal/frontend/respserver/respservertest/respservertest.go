@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,6 +57,8 @@ type Node struct {
 	Address  string
 	Listener *clientlistener.Listener
 	Loop     *eventloop.Loop
+	// FeedReadCount counts the reads of the feed that have passed their access check.
+	FeedReadCount atomic.Int64
 }
 
 // Start returns a Node that stops when the test ends.
@@ -87,7 +90,7 @@ func Start(t testing.TB, config Config) *Node {
 		},
 		RESP: respserver.Config{IsRestart: config.IsRestart},
 	})
-	node.Backend.SetHooks(mockHooks{}, mockHooks{})
+	node.Backend.SetHooks(mockHooks{node}, mockHooks{node})
 	node.Loop.Start(node)
 	if !config.IsUnjoined {
 		node.SetState(metadata.State{})
@@ -150,7 +153,7 @@ func EchoKey(request *api.Request) api.Response {
 	return response
 }
 
-type mockHooks struct{}
+type mockHooks struct{ node *Node }
 
 // Handle returns its arguments as a JSON array.
 func (mockHooks) Handle(_ context.Context, user, operation string, body []byte) ([]byte, error) {
@@ -158,7 +161,8 @@ func (mockHooks) Handle(_ context.Context, user, operation string, body []byte) 
 }
 
 // ReadChanges returns one delete. It first blocks for request.Block, unless ctx ends.
-func (mockHooks) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+func (h mockHooks) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	h.node.FeedReadCount.Add(1)
 	if request.Block > 0 && !sleep.For(ctx, request.Block) {
 		return api.ChangesPage{}, ctx.Err()
 	}
