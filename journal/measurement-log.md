@@ -776,3 +776,9 @@ Single runs at ff8ffa6c on tmpfs, with nine data nodes and six routers unless st
 | Three data nodes, pipelined, three runs of 8 s | 500,000/s | **375,000, 351,000 and 361,000/s** | 1.5 to 3 |
 | `import` of 2 million rows of 1 KB | 200,000/s | **179,000/s** | Not recorded |
 | 2,000 feed consumers at 40,000 writes/s | p99 of 100 ms | **171 ms;** the writes' own p99 was 161 | Not recorded |
+
+## The sweep of disk faults under the race detector
+
+With about 50% steal, nearly every case of `TestOneDiskFaultAbandonsNoAcknowledgedWrite` timed out: 32 clusters of six nodes shared one process, and a node took up to 20 s to start.
+A profile had 75% of the samples in the kernel's cross-CPU calls and spin locks. The sweep now runs six clusters at a time, with the same cases and timeouts. I did not find which mapping calls cause that.
+`TestInterruptEndsACommandThatWaitsForStandardInput` assumed that `import` commits a transaction before it reads on, which the parallel import does not. It now waits for that commit. Neither change has had a second review.

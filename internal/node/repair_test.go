@@ -121,8 +121,14 @@ type fencedCluster struct {
 	holder, survivor *testNode
 }
 
+// fencedClusterSlots bounds the clusters that share this process. With one for each of 32 cores, a node took up to
+// 20 s to start under the race detector.
+var fencedClusterSlots = make(chan struct{}, 6)
+
 // startSurvivors starts all nodes but the holder.
 func (image *fencedImage) startSurvivors(t *testing.T) *fencedCluster {
+	fencedClusterSlots <- struct{}{}
+	t.Cleanup(func() { <-fencedClusterSlots })
 	c := &fencedCluster{fencedImage: image, t: t}
 	// The directories must outlive the nodes, and cleanups run in reverse order.
 	directories := map[string]string{}
