@@ -780,5 +780,5 @@ Single runs at ff8ffa6c on tmpfs, with nine data nodes and six routers unless st
 ## The sweep of disk faults under the race detector
 
 With about 50% steal, nearly every case of `TestOneDiskFaultAbandonsNoAcknowledgedWrite` timed out: 32 clusters of six nodes shared one process, and a node took up to 20 s to start.
-A profile had 75% of the samples in the kernel's cross-CPU calls and spin locks. The sweep now runs six clusters at a time, with the same cases and timeouts. I did not find which mapping calls cause that.
+A profile had 75% of the samples in the kernel's cross-CPU calls and spin locks. The sweep now runs six clusters at a time, with the same cases and timeouts. I did not find which mapping calls cause that. It did not end the failures: see [F604](bugs/f604-fence-stays-in-the-disk-fault-sweep.md).
 `TestInterruptEndsACommandThatWaitsForStandardInput` assumed that `import` commits a transaction before it reads on, which the parallel import does not. It now waits for that commit. Neither change has had a second review.
