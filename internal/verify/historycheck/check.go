@@ -36,7 +36,7 @@ const (
 )
 
 const (
-	maxExampleCount       = 5
+	maxExampleCount       = 16
 	maxParallelShardCount = 16
 )
 

@@ -116,6 +116,10 @@ func (f *fixture) checkHistory(t *testing.T, directory string) *Report {
 	require.NoError(t, recorder.Close())
 	report, err := Check(directory, &f.Environment)
 	require.NoError(t, err)
+	for promise, result := range report.PromiseResults {
+		// Which examples a report omits depends on the order of maps and goroutines.
+		require.Len(t, result.Examples, result.ViolationCount, "%s has more violations than maxExampleCount", promise)
+	}
 	return report
 }
 
