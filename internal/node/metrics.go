@@ -196,6 +196,8 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 			float64(store.UnconvertedBytes))
 		w.writeGauge("quorate_store_max_indexed_rows", "Rows for which the memory budget has room in that index.",
 			float64(store.MaxIndexedRowCount))
+		w.writeCounter("quorate_store_unindexed_reads_total", "Reads of a row that is small, absent or beyond that index.",
+			float64(store.UnindexedReadCount))
 		w.writeGauge("quorate_store_block_index_bytes", "Memory of the indexes of the value log's files.", float64(store.BlockIndexBytes))
 		w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.",
 			float64(store.WrittenBytes))

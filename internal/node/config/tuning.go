@@ -95,7 +95,7 @@ func (t *Tuning) validateRanges() error {
 	return cmp.Or(
 		checkRange("memory", cmp.Or(t.Memory, memory.MinBytes), memory.MinBytes, unlimited),
 		checkRange("block_cache", cmp.Or(t.BlockCache, 1<<20), 1<<20, 1<<40),
-		checkRange("row_cache", cmp.Or(t.RowCache, 32<<20), 32<<20, 1<<40),
+		checkRange("row_cache", cmp.Or(t.RowCache, 1<<20), 1<<20, 1<<40),
 		checkRange("write_buffer", cmp.Or(t.WriteBuffer, 1<<20), 1<<20, 1<<30),
 		checkRange("gc_headroom", t.GCHeadroom, 0, 8<<30),
 		checkRange("log_retention", t.LogRetention, 0, unlimited),

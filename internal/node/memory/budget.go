@@ -23,9 +23,13 @@ const (
 
 	// minHeapBytes holds the queues at minQueueBytes.
 	minHeapBytes, maxHeapBytes = 160 << 20, 2304 << 20
-	// writeBufferCount is the active generation, the one that drains, their indexes, the sorted batch, and the room for
-	// that batch in the block cache, which blocks use meanwhile.
-	writeBufferCount = 5
+	// writeBufferCount is the active generation, the one that drains, their indexes and the sorted batch, and the room for
+	// that batch in the block cache, which blocks use meanwhile. The batch is a fifth of a generation if the rows go to the
+	// value log. Smaller rows make it larger, but leave the record index empty.
+	writeBufferCount = 4
+	// The indexes have room for rows of dataRatio times the budget, at rowBytes each, unless the caches would then have
+	// less than their minimum. A miss of a cache usually costs a read of the page cache, and one of the indexes two disk reads.
+	dataRatio, rowBytes = 10, 400
 	// minQueueBytes admits the largest request to each queue, of which a client gets at least a half.
 	minQueueBytes = 32 << 20
 )
@@ -48,11 +52,14 @@ func DetectTotalBytes() int64 {
 
 // NewBudget returns the default division of totalBytes. A change of a field is at the cost of GetIndexBytes.
 func NewBudget(totalBytes int64) Budget {
-	b := Budget{TotalBytes: totalBytes, BlockCacheBytes: totalBytes / 16}
+	b := Budget{TotalBytes: totalBytes}
 	b.HeapBytes = min(max(totalBytes/4, minHeapBytes), maxHeapBytes)
-	b.RowCacheBytes = b.ScaleSize(kvstore.DefaultRowCacheBytes)
 	b.WriteBufferBytes = b.ScaleSize(kvstore.DefaultWriteBufferBytes)
 	b.RequestIDBytes = b.ScaleSize(api.RequestIDMemoryBytes)
+	indexBytes := int64(float64(totalBytes) * dataRatio / rowBytes * kvstore.IndexBytesPerRow)
+	cacheBytes, fullRowCacheBytes := totalBytes*3/4-b.sumFixedBytes()-indexBytes, b.ScaleSize(kvstore.DefaultRowCacheBytes)
+	b.RowCacheBytes = min(max(cacheBytes/2, fullRowCacheBytes/2), fullRowCacheBytes)
+	b.BlockCacheBytes = min(max(cacheBytes-b.RowCacheBytes, totalBytes/256), totalBytes/16)
 	return b
 }
 
@@ -82,7 +89,6 @@ func (b Budget) GetIndexBytes() int64 {
 	return max(b.TotalBytes*3/4-b.sumFixedBytes(), b.TotalBytes/16)
 }
 
-// sumFixedBytes includes the cache of scans, which has a quarter of the size of the row cache.
 func (b Budget) sumFixedBytes() int64 {
-	return b.HeapBytes + b.BlockCacheBytes + b.RowCacheBytes*5/4 + writeBufferCount*b.WriteBufferBytes + b.RequestIDBytes
+	return b.HeapBytes + b.BlockCacheBytes + b.RowCacheBytes + writeBufferCount*b.WriteBufferBytes + b.RequestIDBytes
 }

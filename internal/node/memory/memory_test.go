@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
 func TestSharesLeaveAQuarterOfEveryBudget(t *testing.T) {
@@ -15,6 +16,19 @@ func TestSharesLeaveAQuarterOfEveryBudget(t *testing.T) {
 		b := NewBudget(totalBytes)
 		require.Equal(t, totalBytes*3/4, b.sumFixedBytes()+b.GetIndexBytes(), "a budget of %d bytes", totalBytes)
 	}
+}
+
+func TestIndexesHoldRowsOfTenTimesTheBudget(t *testing.T) {
+	for totalBytes := int64(640 << 20); totalBytes < 1<<42; totalBytes += totalBytes / 7 {
+		rowCount := float64(NewBudget(totalBytes).GetIndexBytes()) / kvstore.IndexBytesPerRow
+		require.Greater(t, rowCount*rowBytes/float64(totalBytes), 9.99, "a budget of %d bytes", totalBytes)
+	}
+}
+
+func TestLargeBudgetHasCachesOfFullSize(t *testing.T) {
+	b := NewBudget(16 << 30)
+	require.EqualValues(t, 1<<30, b.BlockCacheBytes)
+	require.EqualValues(t, kvstore.DefaultRowCacheBytes, b.RowCacheBytes)
 }
 
 func TestLargerCacheIsAtTheCostOfTheIndexes(t *testing.T) {

@@ -16,13 +16,13 @@ type indexLimits struct {
 	scanCacheBytes int64
 }
 
-// indexBytesPerRow is the sum of the shares below, for rows that take about 400 bytes and a third of that in garbage.
-const indexBytesPerRow = 18
+// IndexBytesPerRow is the sum of the shares below, for rows that take about 400 bytes and half of that in garbage.
+const IndexBytesPerRow = 13.5
 
 func divideIndexBytes(indexBytes int64) indexLimits {
-	rowCount := indexBytes / indexBytesPerRow
+	getShare := func(bytesPerRow float64) int64 { return int64(float64(indexBytes) * bytesPerRow / IndexBytesPerRow) }
 	return indexLimits{
-		tableBytes: 10 * rowCount, filterBytes: 2 * rowCount, blockIndexBytes: 5 * rowCount / 2,
-		censusBytes: 5 * rowCount / 4, scanCacheBytes: rowCount / 4,
+		tableBytes: getShare(8.35), filterBytes: getShare(1.4), blockIndexBytes: getShare(1.1),
+		censusBytes: getShare(1), scanCacheBytes: getShare(0.25),
 	}
 }

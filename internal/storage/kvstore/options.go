@@ -86,6 +86,8 @@ type Metrics struct {
 	RecordIndexBytes, IndexedRowCount uint64
 	// MaxIndexedRowCount is the number of rows for which Options.IndexBytes has room.
 	MaxIndexedRowCount uint64
+	// UnindexedReadCount counts the point reads that searched Pebble, because the record index had no slot for their key.
+	UnindexedReadCount uint64
 	// BlockIndexBytes is the memory of the indexes of the value log's files.
 	BlockIndexBytes uint64
 }

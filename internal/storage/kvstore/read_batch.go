@@ -1,7 +1,10 @@
 package kvstore
 
 import (
+	"cmp"
 	"errors"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/storage"
@@ -59,25 +62,46 @@ func (w *writeBuffer) readRows(reads []storage.RowRead) (err error) {
 	return w.loadRows(epoch, cold)
 }
 
-// loadRows reads together the rows that the record index knows, and asks Pebble for the others. It caches all.
+// maxParallelSearchCount bounds the threads that one batch blocks.
+const maxParallelSearchCount = 16
+
+// loadRows reads together the rows that the record index knows, and asks Pebble for the others meanwhile. It caches all.
 // The caller loaded the cache's epoch before it searched the write buffer.
+//
+// A search of Pebble makes up to three disk reads in series, and cannot start one without waiting for it. So each search
+// has a goroutine, and a batch takes as long as its slowest row, however few of its rows have a slot.
 func (w *writeBuffer) loadRows(epoch uint64, reads []coldRead) error {
 	if len(reads) == 0 {
 		return nil
 	}
-	finishRead := func(read *coldRead, row []byte) (err error) {
+	finishRead := func(offset int, row []byte) (err error) {
+		read := &reads[offset]
 		w.cache.addRow(epoch, read.hash, read.key, row)
 		*read.value, err = copyRow(row, read.options)
 		return err
+	}
+	searchPebble := func(offset int) error {
+		w.unindexedReadCount.Add(1)
+		return w.base.get(reads[offset].key, func(row []byte) error { return finishRead(offset, row) })
 	}
 	lookups := make([]valuelog.Lookup, len(reads))
 	for i, read := range reads {
 		lookups[i] = valuelog.Lookup{ID: w.filter.records.findRecord(read.hash, read.key, w.separated.log), Key: read.key}
 	}
-	err := w.separated.readRecords(lookups, func(offset int, row []byte) error { return finishRead(&reads[offset], row) })
+	if len(reads) == 1 && lookups[0].ID == 0 {
+		return searchPebble(0)
+	}
+	var searches errgroup.Group
+	searches.SetLimit(maxParallelSearchCount)
+	for i := range lookups {
+		if lookups[i].ID == 0 {
+			searches.Go(func() error { return searchPebble(i) })
+		}
+	}
+	err := cmp.Or(w.separated.readRecords(lookups, finishRead), searches.Wait())
 	for i := 0; i < len(reads) && err == nil; i++ {
-		if read := &reads[i]; !read.value.Found {
-			err = w.base.get(read.key, func(row []byte) error { return finishRead(read, row) })
+		if lookups[i].ID != 0 && !reads[i].value.Found { // The slot was another key's.
+			err = searchPebble(i)
 		}
 	}
 	return err

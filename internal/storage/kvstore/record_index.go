@@ -15,6 +15,9 @@ import (
 // drain replaces or clears every slot that a changed key could occupy. So a slot names the current record of some key,
 // and the reader compares the record's key with its own. On a mismatch, or without a slot, it asks Pebble. Two keys
 // with one tag in one bucket displace each other, which slows about one key in 70,000.
+//
+// As in a cuckoo filter, the tag leads from either bucket of a key to the other. So a slot can move without its key, which
+// lets a table fill almost completely. A reader may miss a slot while it moves, and then asks Pebble.
 
 const (
 	recordsPerBucket = cacheLineBytes / 8
@@ -22,8 +25,8 @@ const (
 	idBits           = 64 - tagBits
 	idMask           = 1<<idBits - 1
 	minBucketCount   = 256
-	// maxLoadPercent is the use at which the index grows. Up to it, nearly every key finds a free slot.
-	maxLoadPercent = 80
+	// growthLoadPercent is the use at which the index grows. Up to maxLoadPercent, nearly every key finds a free slot.
+	growthLoadPercent, maxLoadPercent = 80, 96
 )
 
 type recordBucket [recordsPerBucket]atomic.Uint64
@@ -47,10 +50,23 @@ func (t *recordTable) getLoadPercent() float64 {
 }
 
 func (t *recordTable) findBuckets(hash uint64) (buckets [2]*recordBucket, tag uint64) {
+	offsets := t.findOffsets(hash)
+	return [2]*recordBucket{&t.buckets[offsets[0]], &t.buckets[offsets[1]]}, hash << idBits
+}
+
+func (t *recordTable) findOffsets(hash uint64) [2]int {
+	first := scaleHash(hash, len(t.buckets))
+	return [2]int{first, t.findOtherOffset(first, hash<<idBits)}
+}
+
+// findOtherOffset returns the other bucket of a slot, or of a tag, in the bucket at offset. It is its own inverse.
+func (t *recordTable) findOtherOffset(offset int, slot uint64) int {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	buckets[0] = &t.buckets[scaleHash(hash, len(t.buckets))]
-	buckets[1] = &t.buckets[scaleHash(hash*oddMultiplier, len(t.buckets))]
-	return buckets, hash << idBits
+	other := scaleHash(slot>>idBits*oddMultiplier, len(t.buckets)) - offset
+	if other < 0 {
+		other += len(t.buckets)
+	}
+	return other
 }
 
 // findSlot returns the low bits of an ID, or 0. t may be nil.
@@ -122,6 +138,9 @@ func (t *recordTable) setRecord(hash, id uint64) (change int64) {
 	if pending == 0 {
 		return change
 	}
+	if freeCounts == [2]int{} && t.moveSlot(hash, pending) {
+		return change + 1
+	}
 	side := 0
 	if freeCounts[1] > freeCounts[0] || (freeCounts[0] == 0 && oldestIDs[1] < oldestIDs[0]) {
 		side = 1
@@ -131,6 +150,31 @@ func (t *recordTable) setRecord(hash, id uint64) (change int64) {
 		change++
 	}
 	return change
+}
+
+// moveSlot moves a slot from one of the full buckets of hash to its other bucket, and stores pending in its position.
+// It returns false if all of those are full too.
+func (t *recordTable) moveSlot(hash, pending uint64) bool {
+	for _, offset := range t.findOffsets(hash) {
+		bucket := &t.buckets[offset]
+		var slots [recordsPerBucket]uint64
+		var others [recordsPerBucket]*recordBucket
+		for i := range bucket {
+			slots[i] = bucket[i].Load()
+			others[i] = &t.buckets[t.findOtherOffset(offset, slots[i])]
+			others[i][0].Load() // It overlaps the cache misses.
+		}
+		for i, other := range others {
+			for j := range other {
+				// If another scanner moves the same slot, it exists twice. A drain replaces or clears both.
+				if other[j].Load() == 0 && other[j].CompareAndSwap(0, slots[i]) {
+					bucket[i].Store(pending)
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // recordIndex keeps a recordTable of a fitting size. rowFilter.commitMutex guards its changes, and its scans fill it.
@@ -204,12 +248,12 @@ func (x *recordIndex) needsGrowth(recordCount int64) bool {
 	if table == nil {
 		return recordCount > 0
 	}
-	return len(table.buckets) < x.maxBucketCount && table.getLoadPercent() > maxLoadPercent
+	return len(table.buckets) < x.maxBucketCount && table.getLoadPercent() > growthLoadPercent
 }
 
 // getGrowthPressure paces the scan that fills a larger table. It reaches 1 before the current table loses many keys.
 func (x *recordIndex) getGrowthPressure() float64 {
-	return scaleBetween(x.current.Load().getLoadPercent(), maxLoadPercent, maxLoadPercent+10)
+	return scaleBetween(x.current.Load().getLoadPercent(), growthLoadPercent, growthLoadPercent+10)
 }
 
 // newNextTable skips the sizes near the limit, so that the old and the new table together exceed it by at most a quarter.

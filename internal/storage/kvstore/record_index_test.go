@@ -52,6 +52,27 @@ func TestNearlyEveryKeyHasASlotAtTheLoadLimit(t *testing.T) {
 	require.InDelta(t, len(hashes)-missCount, table.usedCount.Load(), 10)
 }
 
+// Scanners that move slots at the same time may duplicate or lose some. None may survive its key's next write.
+func TestDrainClearsTheSlotsThatScannersHaveMoved(t *testing.T) {
+	const bucketCount, scannerCount = 16, 4
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 200 {
+		table, hashes := newRecordTable(bucketCount), make([]uint64, bucketCount*recordsPerBucket)
+		ids := make([]uint64, len(hashes))
+		for i := range hashes {
+			hashes[i], ids[i] = random.Uint64(), uint64(i+1)
+		}
+		var scanners sync.WaitGroup
+		for start, count := 0, len(hashes)/scannerCount; start < len(hashes); start += count {
+			scanners.Go(func() { table.setRecords(hashes[start:][:count], ids[start:][:count]) })
+		}
+		scanners.Wait()
+		table.setRecords(hashes, make([]uint64, len(hashes)))
+		require.Equal(t, make([]recordBucket, bucketCount), table.buckets)
+		require.Zero(t, table.usedCount.Load())
+	}
+}
+
 func TestIndexIgnoresNestedAndAdjacentDeletedSpans(t *testing.T) {
 	var index recordIndex
 	for _, bounds := range []string{"df", "bh", "kl", "lm"} {

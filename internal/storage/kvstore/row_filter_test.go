@@ -107,10 +107,10 @@ func TestDrainAddsKeysToTheFilterThatIsBeingBuilt(t *testing.T) {
 }
 
 func TestFilterGrowsWithTheStoreUpToItsShareOfMemory(t *testing.T) {
-	options := Options{IndexBytes: 36 << 30}
+	options := Options{IndexBytes: 27 << 30}
 	options.setDefaults()
 	filter := newRowFilter(nil, nil, options)
 	require.Equal(t, 1<<20, filter.chooseSize(0))
 	require.Equal(t, 1<<30, filter.chooseSize(12<<30))
-	require.Equal(t, 4<<30, filter.chooseSize(100<<30))
+	require.InEpsilon(t, 2.8*(1<<30), filter.chooseSize(100<<30), 0.001)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// A file's index takes 0.4% of its size, which is 4 GB for a log of 1 TB. Evicting whole indexes would not bound that
+// A file's index takes 0.17% of its size in memory, which is 1.7 GB for a log of 1 TB. Evicting whole indexes would not bound that
 // usefully: reads are spread over all files, so each miss would load a megabyte for one record. Instead, a file that
 // finds Options.MaxIndexBytes in use keeps one entry of each group, and a lookup reads its group from the file. The page
 // cache then holds as many groups as there is room for.
@@ -18,7 +18,7 @@ const entriesPerGroup = 128
 
 // loadedIndex is what memory holds of a file's index: either entries or groups.
 type loadedIndex struct {
-	entries    blockIndex
+	entries    packedEntries
 	groups     []entryGroup
 	blockCount int
 }
@@ -34,11 +34,10 @@ func (x *loadedIndex) locateGroup(offset int) (start, end int) {
 
 // setIndex takes the verified, encoded entries of f, unless it has an index already.
 func (l *Log) setIndex(f *file, encoded []byte) {
-	index := &loadedIndex{blockCount: len(encoded) / entryBytes}
-	if l.indexBytes.Add(int64(len(encoded))) <= l.options.MaxIndexBytes {
-		index.entries = decodeEntries(encoded)
-	} else {
-		l.indexBytes.Add(-int64(len(encoded)))
+	index := &loadedIndex{entries: packEntries(decodeEntries(encoded)), blockCount: len(encoded) / entryBytes}
+	if l.indexBytes.Add(index.entries.getSize()) > l.options.MaxIndexBytes {
+		l.releaseIndex(index)
+		index.entries = packedEntries{}
 		for first := 0; first < index.blockCount; first += entriesPerGroup {
 			start, end := index.locateGroup(len(index.groups))
 			checksum := uint32(xxh3.Hash(encoded[start:end]))
@@ -53,7 +52,7 @@ func (l *Log) setIndex(f *file, encoded []byte) {
 // releaseIndex accepts nil.
 func (l *Log) releaseIndex(index *loadedIndex) {
 	if index != nil {
-		l.indexBytes.Add(-int64(entryBytes * len(index.entries)))
+		l.indexBytes.Add(-index.entries.getSize())
 	}
 }
 
@@ -90,22 +89,21 @@ func (l *Log) locateRecord(f *file, id uint64) (location blockLocation, isFound 
 	if err != nil {
 		return location, false, err
 	}
-	entries := index.entries
-	if groupCount := countAtOrBelow(index.groups, uint32(id-f.first), func(g entryGroup) uint32 { return g.idOffset }); groupCount > 0 {
-		start, end := index.locateGroup(groupCount - 1)
-		encoded, fileOffset := make([]byte, end-start), f.getEntriesOffset(int64(index.blockCount))+int64(start)
-		if _, err := (fileReader{l, f}).ReadAt(encoded, fileOffset); err != nil {
-			return location, false, err
-		}
-		if uint32(xxh3.Hash(encoded)) != index.groups[groupCount-1].checksum {
-			return location, false, f.newDamageError("index", fileOffset)
-		}
-		entries = decodeEntries(encoded)
+	groupCount := countAtOrBelow(index.groups, uint32(id-f.first), func(g entryGroup) uint32 { return g.idOffset })
+	if groupCount == 0 {
+		location, isFound = index.entries.locateRecord(&f.fileInfo, id)
+		return location, isFound, nil
 	}
+	start, end := index.locateGroup(groupCount - 1)
+	encoded, fileOffset := make([]byte, end-start), f.getEntriesOffset(int64(index.blockCount))+int64(start)
+	if _, err := (fileReader{l, f}).ReadAt(encoded, fileOffset); err != nil {
+		return location, false, err
+	}
+	if uint32(xxh3.Hash(encoded)) != index.groups[groupCount-1].checksum {
+		return location, false, f.newDamageError("index", fileOffset)
+	}
+	entries := decodeEntries(encoded)
 	entryCount := countAtOrBelow(entries, uint32(id-f.first), func(e blockEntry) uint32 { return e.idOffset })
-	if entryCount == 0 {
-		return location, false, nil
-	}
 	return f.locateBlock(entries, entryCount-1), true, nil
 }
 

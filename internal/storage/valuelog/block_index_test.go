@@ -1,6 +1,7 @@
 package valuelog
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 const testIndexBytes = 256
 
 func TestFilesBeyondTheIndexLimitAreReadByGroup(t *testing.T) {
+	const smallIndexBytes = 12 + 20*3
 	f := newFixture(t, 1)
 	for _, blockCount := range []int{20, 20, entriesPerGroup - 1, entriesPerGroup, entriesPerGroup + 1, 5 * entriesPerGroup} {
 		appender := f.NewAppender()
@@ -22,13 +24,13 @@ func TestFilesBeyondTheIndexLimitAreReadByGroup(t *testing.T) {
 		require.NoError(t, appender.Commit())
 	}
 	f.appendRecords(5000, 600)
-	require.EqualValues(t, 20*entryBytes, f.GetIndexBytes())
+	require.EqualValues(t, 2*smallIndexBytes, f.GetIndexBytes())
 	require.NoError(t, f.readAll(false))
 
 	require.NoError(t, f.openLog(FirstID))
 	require.Zero(t, f.GetIndexBytes())
 	require.NoError(t, f.LoadIndexes(t.Context()))
-	require.EqualValues(t, 20*entryBytes, f.GetIndexBytes())
+	require.EqualValues(t, 2*smallIndexBytes, f.GetIndexBytes())
 	require.NoError(t, f.readAll(false))
 
 	clear(f.values)
@@ -58,4 +60,28 @@ func TestScanOfAFileAllocatesNothingForEachRecord(t *testing.T) {
 	})
 	require.Equal(t, 2*5000, recordCount, "AllocsPerRun has one more run")
 	require.Less(t, allocationCount, 100.0)
+}
+
+func TestPackedEntriesLocateEveryID(t *testing.T) {
+	random, info := rand.New(rand.NewPCG(1, 0)), &fileInfo{first: 1000}
+	for _, blockCount := range []int{0, 1, entriesPerRun - 1, entriesPerRun, entriesPerRun + 1, 10 * entriesPerRun} {
+		index, entry := blockIndex{}, blockEntry{}
+		for range blockCount {
+			entry.idOffset += 1 + random.Uint32N(1<<random.IntN(22))
+			entry.endOffset += 1 + random.Uint32N(1<<random.IntN(22))
+			index = append(index, entry)
+		}
+		packed := packEntries(index)
+		var previous blockLocation
+		for i := range index {
+			expected := info.locateBlock(index, i)
+			location, isFound := packed.locateRecord(info, expected.firstID-1)
+			require.Equal(t, previous, location)
+			require.Equal(t, i > 0, isFound)
+			previous, _ = packed.locateRecord(info, expected.firstID)
+			require.Equal(t, expected, previous)
+		}
+		location, _ := packed.locateRecord(info, info.first+maxRangeLength)
+		require.Equal(t, previous, location)
+	}
 }

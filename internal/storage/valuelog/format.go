@@ -32,7 +32,7 @@ const Extension = ".values"
 
 const (
 	// A read that misses the page cache costs the kernel as much for each page. So a block lies within one page, unless
-	// it has only one record. Each block costs entryBytes of memory.
+	// it has only one record. Each block costs memory too.
 	pageBytes                 = 4 << 10
 	checksumBytes, entryBytes = 8, 8
 	trailerBytes              = 4 + checksumBytes
