@@ -121,14 +121,8 @@ type fencedCluster struct {
 	holder, survivor *testNode
 }
 
-// fencedClusterSlots bounds the clusters that share this process. With one for each of 32 cores, a node took up to
-// 20 s to start under the race detector.
-var fencedClusterSlots = make(chan struct{}, 6)
-
 // startSurvivors starts all nodes but the holder.
 func (image *fencedImage) startSurvivors(t *testing.T) *fencedCluster {
-	fencedClusterSlots <- struct{}{}
-	t.Cleanup(func() { <-fencedClusterSlots })
 	c := &fencedCluster{fencedImage: image, t: t}
 	// The directories must outlive the nodes, and cleanups run in reverse order.
 	directories := map[string]string{}
@@ -137,8 +131,8 @@ func (image *fencedImage) startSurvivors(t *testing.T) *fencedCluster {
 	}
 	for _, n := range configureNodes(t, fencedNames...) {
 		n.options.DataDirectory = directories[n.member.Name]
-		n.options.ScrubPause = 200 * time.Millisecond
 		if n.member.Name == image.holder {
+			n.options.ScrubPause = 200 * time.Millisecond // The other nodes have no damage, and scrub once at their start.
 			c.holder = n
 			continue
 		}
