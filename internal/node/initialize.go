@@ -60,10 +60,7 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 	if err := cmp.Or(metadata.CheckLetterCase(nil, options.Members), state.CheckRoles()); err != nil {
 		return "", fmt.Errorf("nothing was initialized: %w", err)
 	}
-	// The reservation excludes a concurrent Initialize, and keeps a node from joining through a peer
-	// that was bootstrapped a moment earlier.
-	err = joinErrors(c.callNodes(ctx, addresses, callRequest{Reserve: state.ClusterID}, reservationDuration-probeTimeout))
-	if err != nil {
+	if err := c.reserveNodes(ctx, addresses, state.ClusterID); err != nil {
 		return "", fmt.Errorf("nothing was initialized: %w", err)
 	}
 	if err := joinErrors(c.callNodes(context.WithoutCancel(ctx), addresses, callRequest{Bootstrap: state},
@@ -72,6 +69,17 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 			"some nodes were not initialized. If a majority was, the others join by themselves; otherwise empty every data directory and repeat: %w", err)
 	}
 	return state.ClusterID, nil
+}
+
+// reserveNodes excludes a concurrent Initialize, and keeps a node from joining through a peer that was bootstrapped a
+// moment earlier. If a node does not answer, it calls all again, because their reservations must overlap.
+func (c caller) reserveNodes(ctx context.Context, addresses map[string]string, clusterID string) error {
+	for {
+		err := joinErrors(c.callNodes(ctx, addresses, callRequest{Reserve: clusterID}, reservationDuration-probeTimeout))
+		if err == nil || errors.Is(err, transport.ErrRefused) || !sleep.For(ctx, probeInterval/4) {
+			return err
+		}
+	}
 }
 
 // WaitUntilReady follows a successful Initialize, which returns before the nodes have opened their files and elected a

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"crypto/tls"
 	"fmt"
+	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -183,6 +185,23 @@ func TestCallNeedsNoCluster(t *testing.T) {
 	_, err = Call(t.Context(), nil, "", Peer{Name: "a"}, Peer{Name: "c", Address: b.peer.Address}, []byte("probe"))
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorContains(t, err, `belongs to node "b"`)
+}
+
+// stalledConnection is a connection whose read deadline has passed.
+type stalledConnection struct {
+	net.Conn
+	written bytes.Buffer
+}
+
+func (*stalledConnection) SetDeadline(time.Time) error      { return nil }
+func (*stalledConnection) Read([]byte) (int, error)         { return 0, os.ErrDeadlineExceeded }
+func (c *stalledConnection) Write(data []byte) (int, error) { return c.written.Write(data) }
+
+func TestHandshakeTimeoutIsNoRefusal(t *testing.T) {
+	connection := new(stalledConnection)
+	_, err := new(Transport).answerHandshake(connection)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.Empty(t, connection.written.String())
 }
 
 func TestInvalidHandshakeNamesTheCause(t *testing.T) {
