@@ -32,7 +32,9 @@ func TestDeletedRowsLeaveNoTextOnTheWitnessOrInLaterBackups(t *testing.T) {
 	const name = "Quackenbush"
 	nodes := startCluster(configureNodes(t, "a1", "b1", "w1"))
 	n, witness := nodes[0], nodes[2]
-	puts, deletes := []string{"TXN"}, []string{"TXN"}
+	// The default timeout of 2 s would abort transactions of this size on a slow machine.
+	const scope = "MAJORITY CLUSTER ABORT ON (timeout=1m)"
+	puts, deletes := []string{"TXN", "SCOPE", scope}, []string{"TXN", "SCOPE", scope}
 	for number := range 750 {
 		key := name + strconv.Itoa(number)
 		document := fmt.Sprintf(`{"customer_name":%q,"permissions":{%q:1},"booking":%s}`, name, name,

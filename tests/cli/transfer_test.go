@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/cli/jsonl"
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
@@ -106,8 +107,14 @@ func TestExportNamesTheRefusedRenewalOfItsExpiredSnapshot(t *testing.T) {
 	})
 	snapshot, err := c.database.TakeSnapshot(t.Context(), 10*time.Second)
 	require.NoError(t, err)
-	// At an age of 0 by the lower bound of the cluster time, the export's renewal would not count as a long lease.
-	time.Sleep(time.Second)
+	// A renewal is a long lease only once the snapshot's age is above 0. If that holds for a later snapshot, it holds
+	// for this one, which a successful renewal would extend.
+	later, err := c.database.TakeSnapshot(t.Context(), api.DefaultSnapshotTTL)
+	require.NoError(t, err)
+	waitUntil(t, func() bool {
+		_, err := c.database.RenewSnapshot(t.Context(), later.ID, api.DefaultSnapshotTTL)
+		return err != nil && strings.Contains(err.Error(), "this user's share")
+	})
 	readOptions := client.ReadOptions{At: snapshot.ID}
 	output := blockingWriter{func() {
 		waitUntil(t, func() bool {

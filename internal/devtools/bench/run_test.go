@@ -177,11 +177,21 @@ func TestUnresponsiveGatewayCausesResendsWithSameID(t *testing.T) {
 	options, resumeGateway := startClusterWithStallingGateway(t, leader)
 	options.Duration = 2 * time.Second
 	options.FailoverTimeout = 400 * time.Millisecond
+	// The gateways also execute abandoned requests. With a backlog above what a slow machine serves within
+	// FailoverTimeout, the resends would never end.
+	options.ConnectionCount = 4
+	options.Rate = 30
+	hasDuplicate := func() bool {
+		leader.mutex.Lock()
+		defer leader.mutex.Unlock()
+		return leader.duplicateCount > 0
+	}
 	options.Faults = []Fault{{Action: "pause", Nodes: []string{"replica"}}}
 	var commands []string
 	options.InjectFault = func(_ context.Context, arguments []string) error {
 		commands = append(commands, strings.Join(arguments, " "))
 		if arguments[0] == "resume" {
+			assert.Eventually(t, hasDuplicate, options.RequestTimeout, 10*time.Millisecond)
 			resumeGateway()
 		}
 		return nil
@@ -191,9 +201,6 @@ func TestUnresponsiveGatewayCausesResendsWithSameID(t *testing.T) {
 	assert.Positive(t, summary.ResendCount)
 	assert.GreaterOrEqual(t, summary.FaultedWrites.Max, Millis(400))
 	assert.Equal(t, summary.Writes.Count, summary.FaultedWrites.Count+summary.SurvivingWrites.Count)
-	leader.mutex.Lock()
-	defer leader.mutex.Unlock()
-	assert.Positive(t, leader.duplicateCount)
 }
 
 func TestCancelledRunEndsItsFaults(t *testing.T) {
