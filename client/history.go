@@ -19,6 +19,14 @@ type (
 	SlowRequests = api.SlowRequests
 	// SlowRequest is an element of SlowRequests.Requests.
 	SlowRequest = api.SlowRequest
+	// RowName is the table and the key of a row in a report.
+	RowName = api.RowName
+	// HotKeys lists the rows with the most conflicts, and then those with the most operations.
+	HotKeys = api.HotKeys
+	// HotKey is an element of HotKeys.Keys.
+	HotKey = api.HotKey
+	// TableSize has the estimated rows and bytes of a table.
+	TableSize = api.TableSize
 	// ClientList describes the connections of one node or router.
 	ClientList = api.ClientList
 	// ClientGroup is an element of ClientList.Clients.
@@ -42,6 +50,17 @@ func (c *Client) AdviseScope(ctx context.Context, argument AdviceArgument) (Scop
 // ListSlowRequests returns the stage times of the slowest recent requests on the node or router that answers.
 func (c *Client) ListSlowRequests(ctx context.Context) (SlowRequests, error) {
 	return runAdmin[SlowRequests](ctx, c, &command{}, api.AdminSlowRequests, nil)
+}
+
+// ListHotKeys returns the write leader's estimates for the last 10 s. It needs the admin right on every table.
+func (c *Client) ListHotKeys(ctx context.Context) (HotKeys, error) {
+	return runAdminQuery[HotKeys](ctx, c, api.AdminHotKeys, nil)
+}
+
+// EstimateTableSizes samples the store of the node that answers, for each table that the user may read.
+func (c *Client) EstimateTableSizes(ctx context.Context) ([]TableSize, error) {
+	c.selectNode(ctx)
+	return runAdmin[[]TableSize](ctx, c, &command{replyTimeout: adminTimeout}, api.AdminTableSizes, nil)
 }
 
 // ListClients returns the connections of the node or router that answers.

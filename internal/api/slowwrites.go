@@ -14,13 +14,28 @@ type SlowRequests struct {
 	Requests []SlowRequest `json:"requests"`
 }
 
+// SelectWrites omits the reads, and the rows of the writes: programs rely on SlowWrites to hold no key.
+func (r SlowRequests) SelectWrites() SlowWrites {
+	selected := SlowWrites{Node: r.Node, Writes: []SlowWrite{}}
+	for _, request := range r.Requests {
+		if request.Kind == "write" {
+			request.Rows = nil
+			selected.Writes = append(selected.Writes, request)
+		}
+	}
+	return selected
+}
+
 // SlowWrite is a SlowRequest whose Kind is write.
 type SlowWrite = SlowRequest
 
-// SlowRequest describes a request without its tables, keys, values or ID.
+// SlowRequest describes a request without its values or ID.
 type SlowRequest struct {
-	// Kind is write, get or range.
+	// Kind is write, get, range or query.
 	Kind string `json:"kind"`
+	// Rows names the row of a get, the start of a range, or the table of a query. For a write it names the first
+	// few, or only the one with a conflict.
+	Rows []RowName `json:"rows,omitempty"`
 	// Address is the client's network address.
 	Address string `json:"address,omitempty"`
 	// Time is when the reply was written.

@@ -95,7 +95,15 @@ func (c *tableDropCommand) Run(ctx context.Context, s *session) error {
 }
 
 func (*tableListCommand) Run(ctx context.Context, s *session) error {
-	return printWith(s.PrintTables)(s.ListTables(ctx))
+	tables, err := s.ListTables(ctx)
+	if err != nil {
+		return err
+	}
+	sizes, err := s.EstimateTableSizes(ctx)
+	if err != nil {
+		s.PrintMissingSizes(err) // During an upgrade, a node may lack the operation.
+	}
+	return s.PrintTables(tables, sizes)
 }
 
 func (c *scopeCreateCommand) Run(ctx context.Context, s *session) error {

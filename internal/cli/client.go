@@ -46,6 +46,7 @@ type ClientCommands struct {
 	SlowWrites SlowWritesCommand `cmd:"" group:"Administration" help:"Show where the slowest recent writes of one node spent their time."`
 
 	SlowRequests SlowRequestsCommand `cmd:"" group:"Administration" help:"Show the slowest recent reads and writes of one node or router."`
+	HotKeys      HotKeysCommand      `cmd:"" group:"Administration" help:"Show the rows with the most conflicts and writes in the last 10 s."`
 	Clients      ClientsCommand      `cmd:"" group:"Administration" help:"List the connections of one node or router."`
 }
 

@@ -68,6 +68,24 @@ func (c adminCluster) FetchOldPasswordUses(ctx context.Context, member *metadata
 	return c.instance.node.callMember(ctx, member, callRequest{OldPasswordUses: true}).OldPasswordUses
 }
 
+func (c adminCluster) FetchHotKeys(ctx context.Context, member *metadata.Member) (*api.HotKeys, error) {
+	result := c.instance.node.callMember(ctx, member, callRequest{HotKeys: true})
+	return result.HotKeys, result.err
+}
+
+func (c adminCluster) EstimateTableSizes(ctx context.Context, tables []api.TableID) ([]api.TableSize, error) {
+	return c.instance.data.store.EstimateTableSizes(ctx, tables)
+}
+
+// rankHotKeys returns nil unless the node leads, and the caller is a member.
+func (n *node) rankHotKeys(callerName string) *api.HotKeys {
+	current := n.instance.Load()
+	if current == nil || current.data == nil || n.discovery.membership.Load().FindMember(callerName) == nil {
+		return nil
+	}
+	return current.data.history.hotKeys.RankKeys()
+}
+
 // findDenialVersion returns admin.Health.DenialVersion. A node that waits for its disk check uses the state on its disk.
 func (n *node) findDenialVersion(author *api.Author) uint64 {
 	current := n.instance.Load()

@@ -43,6 +43,8 @@ type callRequest struct {
 	History *history.Message `json:"history_v1,omitempty"`
 	// OldPasswordUses asks which old passwords the node's clients use.
 	OldPasswordUses bool `json:"old_password_uses,omitempty"`
+	// HotKeys asks the write leader for its busiest rows.
+	HotKeys bool `json:"hot_keys,omitempty"`
 }
 
 type callResponse struct {
@@ -65,6 +67,8 @@ type callResponse struct {
 	History *history.Message `json:"history_v1,omitempty"`
 	// OldPasswordUses answers callRequest.OldPasswordUses.
 	OldPasswordUses map[string]*api.PasswordUse `json:"old_password_uses,omitempty"`
+	// HotKeys answers callRequest.HotKeys. It is nil unless the node leads.
+	HotKeys *api.HotKeys `json:"hot_keys,omitempty"`
 }
 
 type bootstrapRequest struct {
@@ -168,6 +172,9 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 	}
 	if request.OldPasswordUses {
 		return json.Marshal(callResponse{OldPasswordUses: n.listOldPasswordUses()})
+	}
+	if request.HotKeys {
+		return json.Marshal(callResponse{HotKeys: n.rankHotKeys(callerName)})
 	}
 	if request.Health {
 		health := n.getHealth()

@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/history"
+	"github.com/tervola/quorate/internal/node/hotkeys"
 )
 
 const (
@@ -36,6 +37,7 @@ type historyService struct {
 	store *history.Store
 	// recorder belongs to the engine's loop.
 	recorder *telemetry.Recorder
+	hotKeys  hotkeys.Window
 	// loaded is closed once the store has the saved records. No exchange precedes that.
 	loaded chan struct{}
 	states chan *metadata.State
@@ -182,6 +184,7 @@ func (k *historyService) collectTelemetry(ctx context.Context, needsAdvice bool)
 	k.batches = result.batches
 	if err == nil {
 		k.sampler.AddBatches(result.now, result.batches, result.status, needsAdvice)
+		k.hotKeys.AddBatches(result.now, result.batches, result.status != nil)
 	}
 }
 

@@ -27,7 +27,7 @@ type backend struct {
 // repeatableOperations change nothing, or the same thing again.
 var repeatableOperations = slices.Concat(service.LocalOperations, service.DiagnosticOperations, []string{
 	api.AdminTableList, api.AdminScopeList, api.AdminScopeExplain, api.AdminScopeAdvise,
-	api.AdminUserList, api.AdminConsumerList, api.AdminLossWrites,
+	api.AdminUserList, api.AdminConsumerList, api.AdminLossWrites, api.AdminTableSizes, api.AdminHotKeys,
 })
 
 func (b *backend) VerifyPassword(ctx context.Context, _ *metadata.State, name, password string) (auth.Identity, error) {
@@ -115,7 +115,7 @@ func (r *Router) describeOwnClients(operation string) []byte {
 		list.Node = name
 		result = list
 	case api.AdminSlowWrites:
-		result = api.SlowWrites{Node: name, Writes: r.service.GetStages().ListSlowWrites()}
+		result = api.SlowRequests{Node: name, Requests: r.service.GetStages().ListSlowRequests()}.SelectWrites()
 	case api.AdminSlowRequests:
 		result = api.SlowRequests{Node: name, Requests: r.service.GetStages().ListSlowRequests()}
 	default:

@@ -189,6 +189,7 @@ func TestReportsNameOnlyTheTablesThatTheUserMayRead(t *testing.T) {
 		{node, "/metrics", ""},
 		{node, "/v1/admin/history", "{}"}, {router, "/v1/admin/history", "{}"},
 		{node, "/v1/admin/table.list", "{}"}, {router, "/v1/admin/table.list", "{}"},
+		{node, "/v1/admin/table.sizes", "{}"}, {router, "/v1/admin/table.sizes", "{}"},
 		{node, "/v1/admin/plan", `{"down": ["a1"]}`},
 	} {
 		waitUntil(t, func() bool {
@@ -198,6 +199,16 @@ func TestReportsNameOnlyTheTablesThatTheUserMayRead(t *testing.T) {
 		content := report.server.sendRequest("reader", report.path, report.body)
 		assert.Contains(t, content, "sailings", report.path)
 		assert.NotContains(t, content, "salaries", report.path)
+	}
+	for _, server := range []auditedServer{node, router} {
+		waitUntil(t, func() bool {
+			server.logIn("root").runCommand("put", "salaries", "secret-key", "v")
+			return strings.Contains(server.sendRequest("root", "/v1/admin/hot-keys", "{}"), "secret-key") &&
+				strings.Contains(server.sendRequest("root", "/v1/admin/slow-requests", "{}"), "secret-key")
+		})
+		for _, path := range []string{"/v1/admin/hot-keys", "/v1/admin/slow-requests"} {
+			assert.Contains(t, server.sendRequest("reader", path, "{}"), "NOPERM")
+		}
 	}
 	for _, user := range []string{"", "unknown"} {
 		content := node.sendRequest(user, "/metrics", "")

@@ -71,6 +71,6 @@ func TestClientsAndTheirSlowReadsAreListed(t *testing.T) {
 	})
 	assert.NotContains(t, node.runCommand("clients"), "\x1b")
 	waitUntil(t, func() bool { return strings.Contains(node.runCommand("slow-requests"), " get ") })
-	assert.NotContains(t, node.runCommand("slow-requests", "--json"), "secret")
+	assert.Contains(t, node.runCommand("slow-requests"), `bookings "secret-key"`)
 	assert.Empty(t, runJSON[client.SlowWrites](node, "slow-writes").Writes)
 }

@@ -49,6 +49,7 @@ func (f *fixture) listCommands(position client.Position, snapshot string) map[st
 		api.AdminStatus: "{}", api.AdminHistory: "{}", api.AdminUpgradeStatus: "{}", api.AdminUpgradeFinalize: "{}",
 		api.AdminTableList: "{}", api.AdminScopeList: "{}", api.AdminUserList: "{}", api.AdminConsumerList: "{}",
 		api.AdminSlowWrites: "{}", api.AdminSlowRequests: "{}", api.AdminClientList: "{}", api.AdminVerify: "{}",
+		api.AdminHotKeys: "{}", api.AdminTableSizes: "{}",
 		api.AdminBackupRead: "{}", api.AdminBackupEnd: "{}", api.AdminArchiveRead: "{" + release + "}",
 		api.AdminBackupBegin:     `{"format_version": 3, ` + release + "}",
 		api.AdminPlan:            fmt.Sprintf(`{"down": [%q]}`, f.replica.Name),

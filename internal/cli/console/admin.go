@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 )
@@ -23,18 +25,37 @@ func (c *Console) PrintCatalogChange(change client.CatalogChange) error {
 	})
 }
 
-// PrintTables prints the result of client.Client.ListTables.
-func (c *Console) PrintTables(tables []client.TableSettings) error {
+// PrintTables prints the results of client.Client.ListTables and EstimateTableSizes. sizes may lack any table.
+func (c *Console) PrintTables(settings []client.TableSettings, sizes []client.TableSize) error {
+	type sizedTable struct {
+		client.TableSettings
+		RowCount  *uint64 `json:"estimated_rows,omitempty"`
+		ByteCount *uint64 `json:"estimated_bytes,omitempty"`
+	}
+	tables := make([]sizedTable, len(settings))
+	for i, table := range settings {
+		tables[i].TableSettings = table
+		if index := slices.IndexFunc(sizes, func(size client.TableSize) bool { return size.Name == table.Name }); index >= 0 {
+			tables[i].RowCount, tables[i].ByteCount = &sizes[index].RowCount, &sizes[index].ByteCount
+		}
+	}
 	return c.printResult(tables, func(r report) {
 		r.addRow("TABLE", "DEFAULT SCOPE", "MINIMUM RULE", "GRANT THRESHOLD", "WRITE WHILE FENCED", "DICTIONARY",
-			"DECLARE LOST AFTER")
+			"DECLARE LOST AFTER", "ROWS (EST.)", "BYTES (EST.)")
 		for _, table := range tables {
+			rowText, byteText := "-", "-"
+			if table.RowCount != nil {
+				rowText, byteText = humanize.Comma(int64(*table.RowCount)), humanize.IBytes(*table.ByteCount)
+			}
 			r.addRow(table.Name, *table.DefaultScope, cmp.Or(*table.MinimumRule, "-"), *table.GrantThreshold,
 				*table.WriteWhileFenced,
-				*cmp.Or(table.Dictionary, new("-")), formatTimeout(table.DeclareLostAfter))
+				*cmp.Or(table.Dictionary, new("-")), formatTimeout(table.DeclareLostAfter), rowText, byteText)
 		}
 	})
 }
+
+// PrintMissingSizes explains why PrintTables has no estimates.
+func (c *Console) PrintMissingSizes(err error) { c.printNote("The sizes are unknown: %.200v", err) }
 
 func formatTimeout(timeout *client.Duration) string {
 	if timeout == nil || *timeout == 0 {

@@ -72,12 +72,7 @@ func (r *Recorder) RecordRead(trace *Trace, encodedAt, now host.Time, describe f
 	}
 }
 
-// ListSlowWrites returns the kept writes, slowest first. The result is not nil.
-func (r *Recorder) ListSlowWrites() []api.SlowWrite {
-	return sortSlowestFirst(r.slowWrites.listRequests())
-}
-
-// ListSlowRequests is ListSlowWrites with the kept reads.
+// ListSlowRequests returns the kept writes and reads, slowest first. The result is not nil.
 func (r *Recorder) ListSlowRequests() []api.SlowRequest {
 	return sortSlowestFirst(append(r.slowWrites.listRequests(), r.slowReads.listRequests()...))
 }

@@ -122,14 +122,14 @@ func recordWrite(r *Recorder, now host.Time, latency time.Duration) {
 
 func TestRecorderKeepsTheSlowestOfEachRecentWindow(t *testing.T) {
 	r := NewRecorder()
-	require.NotNil(t, r.ListSlowWrites())
+	require.NotNil(t, r.ListSlowRequests())
 	random := rand.New(rand.NewPCG(1, 2))
 	for window := range windowCount + 1 {
 		for _, latency := range random.Perm(100) {
 			recordWrite(r, gatewayStart+host.Time(window)*windowLength, time.Duration(1000*(windowCount-window)+latency)*ms)
 		}
 	}
-	writes := r.ListSlowWrites()
+	writes := r.ListSlowRequests()
 	require.Len(t, writes, windowCount*requestsPerWindow)
 	for i, write := range writes {
 		require.InDelta(t, 1000*(windowCount-1-i/requestsPerWindow)+99-i%requestsPerWindow, write.TotalMillis, 1e-6)

@@ -1,6 +1,6 @@
 // Package telemetry records, inside the write leader's loop, the raw data of the history and of the advice. It affects
-// no decision, and computes nothing: another goroutine takes the data and evaluates it. A write costs two counter
-// increments and a map lookup, and a pass of the loop one Observation for each index that has changed.
+// no decision, and computes nothing: another goroutine takes the data and evaluates it. A write costs three counter
+// changes and a map lookup, and a pass of the loop one Observation for each index that has changed.
 package telemetry
 
 import (
@@ -65,6 +65,7 @@ type Batch struct {
 	Observations []Observation
 	Receipts     []Receipts
 	Transitions  []api.ScopeEvent
+	Keys         KeySamples
 	// Resignation is the reason, in snake_case, if the leader has resigned after these passes.
 	Resignation string
 }
@@ -87,6 +88,8 @@ type Recorder struct {
 	// recorded and framedIndex are what the observations add up to.
 	recorded    Progress
 	framedIndex uint64
+
+	operationSampler, conflictSampler keySampler
 }
 
 // Progress holds the nodes' indexes at the end of a pass.
@@ -192,6 +195,7 @@ func (r *Recorder) Take(previous []Batch) []Batch {
 	}
 	r.collectReceipts()
 	batches := r.batches
+	batches[len(batches)-1].Keys = KeySamples{r.operationSampler.takeSamples(), r.conflictSampler.takeSamples()}
 	if len(previous) > 0 {
 		r.spare = previous[0].Observations
 	}

@@ -86,6 +86,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	pending.entry.Proof = writeScope.Proof
 	ttlCount, conflict := r.transaction.Evaluate(s.getEnvironment())
 	s.ttlWriteCount += ttlCount
+	s.tracker.Telemetry.AddOperations(r.Operations, conflict)
 	if conflict != nil {
 		return s.answerConflict(r, writeScope, conflict)
 	}

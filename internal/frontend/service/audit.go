@@ -21,7 +21,8 @@ var (
 	// routineOperations are recorded only if they are denied. They continue a backup, or need no right and read no row.
 	routineOperations = []string{
 		api.AdminBackupRead, api.AdminStatus, api.AdminHistory, api.AdminUpgradeStatus, api.AdminPlan, api.AdminTableList,
-		api.AdminIndexList, api.AdminConsumerList, api.AdminScopeList, api.AdminScopeExplain, api.AdminScopeAdvise,
+		api.AdminTableSizes, api.AdminIndexList, api.AdminConsumerList, api.AdminScopeList, api.AdminScopeExplain,
+		api.AdminScopeAdvise,
 	}
 )
 

@@ -45,7 +45,7 @@ func isTimed(kind api.RequestKind) bool { return timedKindNames[kind] != "" }
 func describeCall(call *gateway.Call) api.SlowRequest {
 	request := api.SlowRequest{
 		Kind: timedKindNames[call.Request.Kind], User: call.Request.User, Result: "OK", Rule: call.Response.Receipt.Rule,
-		OperationCount: len(call.Request.Operations), RequestBytes: call.BufferBytes,
+		OperationCount: len(call.Request.Operations), RequestBytes: call.BufferBytes, Rows: listRows(call),
 	}
 	if call.Address.IsValid() {
 		request.Address = call.Address.String()
@@ -54,4 +54,24 @@ func describeCall(call *gateway.Call) api.SlowRequest {
 		request.Result = call.Response.Error.Code.String()
 	}
 	return request
+}
+
+// maxListedRowCount bounds the memory of a slow request, whose transaction may have api.MaxOperations keys.
+const maxListedRowCount = 4
+
+// listRows returns api.SlowRequest.Rows.
+func listRows(call *gateway.Call) (rows []api.RowName) {
+	request, operations := &call.Request, call.Request.Operations
+	switch failure := call.Response.Error; {
+	case request.Kind == api.KindQuery:
+		return []api.RowName{api.NewRowName(request.Table, nil)} // Its Key is a bound of index entries.
+	case request.Kind != api.KindWrite:
+		return []api.RowName{api.NewRowName(request.Table, request.Key)}
+	case failure != nil && failure.Conflict.Operation > 0 && failure.Conflict.Operation <= len(operations):
+		operations = operations[failure.Conflict.Operation-1:][:1]
+	}
+	for _, operation := range operations[:min(len(operations), maxListedRowCount)] {
+		rows = append(rows, api.NewRowName(operation.Table, operation.Key))
+	}
+	return rows
 }

@@ -62,6 +62,10 @@ type Cluster interface {
 	ProbeNode(ctx context.Context, member *metadata.Member) (Health, error)
 	// FetchOldPasswordUses returns respserver.Server.ListOldPasswordUses of member, or nil if that does not answer.
 	FetchOldPasswordUses(ctx context.Context, member *metadata.Member) map[string]*api.PasswordUse
+	// FetchHotKeys returns nil unless member leads.
+	FetchHotKeys(ctx context.Context, member *metadata.Member) (*api.HotKeys, error)
+	// EstimateTableSizes is that of this node's kvstore.Store.
+	EstimateTableSizes(ctx context.Context, tables []api.TableID) ([]api.TableSize, error)
 	// FetchDigest returns the state of member's digest, without waiting for it, or cancels its digests.
 	FetchDigest(ctx context.Context, member *metadata.Member, argument api.VerifyArgument) (api.ReplicaDigest, error)
 }
@@ -109,6 +113,7 @@ var operations = map[string]operation{
 	api.AdminStatus:       newOperation((*call).getStatus),
 	api.AdminPlan:         newOperation((*call).planOutage),
 	api.AdminTableList:    newOperation((*call).listTables),
+	api.AdminTableSizes:   newOperation((*call).listTableSizes),
 	api.AdminTableCreate:  newOperation((*call).createTable),
 	api.AdminTableAlter:   newOperation((*call).alterTable),
 	api.AdminTableDrop:    newOperation((*call).dropTable),
@@ -142,6 +147,7 @@ var operations = map[string]operation{
 	api.AdminSlowWrites:   newClusterOperation((*call).listSlowWrites),
 	api.AdminScopeAdvise:  newOperation((*call).adviseScope),
 	api.AdminSlowRequests: newClusterOperation((*call).listSlowRequests),
+	api.AdminHotKeys:      newClusterOperation((*call).listHotKeys),
 	api.AdminClientList:   newClusterOperation((*call).listClients),
 	api.AdminHistory:      newOperation((*call).getHistory),
 

@@ -13,12 +13,15 @@ import (
 	"github.com/tervola/quorate/internal/scope"
 )
 
-func (c *call) listTables(struct{}) ([]api.TableSettings, error) {
+func (c *call) listVisibleTables() []metadata.Table {
 	visibility := c.getVisibility()
-	tables := slices.DeleteFunc(c.GetState().ListClientTables(), func(table metadata.Table) bool {
+	return slices.DeleteFunc(c.GetState().ListClientTables(), func(table metadata.Table) bool {
 		return visibility.HidesTable(table.Name)
 	})
-	return convertAll(tables, func(table metadata.Table) api.TableSettings {
+}
+
+func (c *call) listTables(struct{}) ([]api.TableSettings, error) {
+	return convertAll(c.listVisibleTables(), func(table metadata.Table) api.TableSettings {
 		return api.TableSettings{
 			Name: table.Name, DefaultScope: &table.DefaultScope, MinimumRule: &table.MinimumRule,
 			GrantThreshold: (*api.Duration)(&table.GrantThreshold), WriteWhileFenced: &table.WriteWhileFenced,

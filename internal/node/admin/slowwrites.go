@@ -1,16 +1,9 @@
 package admin
 
-import (
-	"slices"
-
-	"github.com/tervola/quorate/internal/api"
-)
+import "github.com/tervola/quorate/internal/api"
 
 func (c *call) listSlowWrites(struct{}) (api.SlowWrites, error) {
-	writes := slices.DeleteFunc(c.ListSlowRequests(), func(request api.SlowRequest) bool {
-		return request.Kind != "write"
-	})
-	return api.SlowWrites{Node: c.GetName(), Writes: writes}, nil
+	return api.SlowRequests{Node: c.GetName(), Requests: c.ListSlowRequests()}.SelectWrites(), nil
 }
 
 func (c *call) listSlowRequests(struct{}) (api.SlowRequests, error) {

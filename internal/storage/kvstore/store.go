@@ -59,6 +59,8 @@ type Store struct {
 	hasLegacyRequests, hasLaterConflicts atomic.Bool
 
 	lastWrites lastWrites
+	// estimateMutex limits EstimateTableSizes to one core.
+	estimateMutex sync.Mutex
 
 	// stagedIndex is the applied index of the checkpoint in the staging directory, or 0.
 	stagedIndex atomic.Uint64
