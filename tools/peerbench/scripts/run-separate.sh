@@ -10,6 +10,7 @@
 # ROUTER_COUNT routers share the clients of each generator, on consecutive ports.
 # UPGRADE_BINARY adds a rolling upgrade, which upgrade.sh describes. ROUTER_ADDRESS is for several generators on one machine.
 # Every 10 s, each member appends a line to OUTPUT_DIRECTORY/NAME.samples.jsonl. A result above 2 MB becomes NAME.json.xz.
+# PROFILE_SPAN=START+LENGTH, in seconds, records where each machine's time goes, as usage.sh describes.
 # Each generator appends every second's rate and latency to NAME.progress.txt. Both survive a run that is ended early.
 set -euo pipefail
 (($# >= 2)) || { echo "usage: $0 NAME SERVER_BINARY [FAULT...]" >&2; exit 2; }
@@ -22,6 +23,8 @@ fault_seconds=4 connect_seconds=9 generator_count=$((MACHINE_COUNT - member_coun
 sample_seconds=10 max_output_bytes=2000000 max_log_bytes=500000
 work_directory=$DATA_DIRECTORY/quorate-$name router_address=${ROUTER_ADDRESS:-127.0.0.1:7401}
 source "$(dirname "$0")/upgrade.sh"
+source "$(dirname "$0")/usage.sh"
+[[ -z ${PROFILE_SPAN:-} ]] || SERVER_OPTIONS+=" --pprof" ROUTER_OPTIONS+=" --pprof"
 export QUORATE_ADDR=${HOST_PREFIX}0:7400,$HOST_PREFIX$group_size:7400,$HOST_PREFIX$((2 * group_size)):7400
 
 write_configuration() {
@@ -175,6 +178,7 @@ if ((MACHINE_INDEX < member_count)); then
   record_samples >>"$OUTPUT_DIRECTORY/$name.samples.jsonl" 2>/dev/null &
   sampler_pid=$!
   start_time=$(wait_for_row start)
+  record_usage &
   inject_faults
   roll_releases
   sleep_until $((start_time + duration))
@@ -183,6 +187,7 @@ else
   start_time=$(wait_for_row start)
   start_server
   start_further_routers
+  record_usage &
   generate_load &
   generator_pid=$!
   roll_releases
