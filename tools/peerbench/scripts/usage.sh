@@ -5,8 +5,7 @@
 list_usage_counters() {
   echo "elapsed $EPOCHREALTIME"
   awk '$1 == "cpu" { printf "user %.2f\nsystem %.2f\nidle %.2f\niowait %.2f\nsteal %.2f\n", ($2 + $3) / 100, ($4 + $7 + $8) / 100, $5 / 100, $6 / 100, $9 / 100 }' /proc/stat
-  # A thread's second figure is the time for which it was runnable without a core.
-  cat "/proc/$server_pid"/task/*/schedstat | awk '{ running += $1; queued += $2 } END { printf "server %.3f\nserver_queued %.3f\n", running / 1e9, queued / 1e9 }'
+  awk '{ printf "server %.2f\n", ($14 + $15) / 100 }' "/proc/$server_pid/stat"
   awk '$3 ~ /^(vd[a-z]|sd[a-z]|nvme[0-9]+n1)$/ { busy += $13; reads += $4; written += $10 }
     END { printf "disk_busy %.3f\ndisk_reads %.0f\ndisk_written_mb %.1f\n", busy / 1e3, reads, written * 512 / 1e6 }' /proc/diskstats
   curl -s -m 5 "$server_url/metrics" | awk '
