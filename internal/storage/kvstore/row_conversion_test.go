@@ -111,12 +111,10 @@ func TestEveryPowerLossDuringAConversionLeavesAPrefixThatResumes(t *testing.T) {
 	}
 	require.NoError(t, s.Close())
 	require.Greater(t, len(images), 5)
-	for _, image := range images {
-		s := openSeparated(t, image)
+	checkImages(t, images, func(t *testing.T, s *Store) {
 		startConversion(t, s)
 		requireConverted(t, s)
-		require.NoError(t, s.Close())
-	}
+	})
 }
 
 // Each change happens between the converter's read of a row and its write.

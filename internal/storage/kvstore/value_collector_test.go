@@ -169,11 +169,21 @@ func TestEveryPowerLossDuringCollectionsLeavesAPrefix(t *testing.T) {
 	waitForValueBytes(t, s, 500_000)
 	require.NoError(t, s.Close())
 	require.Greater(t, len(images), 20)
-	for _, image := range images {
-		s := openSeparated(t, image)
+	checkImages(t, images, func(t *testing.T, s *Store) {
 		require.NoError(t, applyChurn(s, 1))
 		requireChurnRows(t, s)
-		require.NoError(t, s.Close())
+	})
+}
+
+// checkImages opens a store on each of images, in parallel subtests.
+func checkImages(t *testing.T, images []*vfs.MemFS, check func(*testing.T, *Store)) {
+	for index, image := range images {
+		t.Run(fmt.Sprint("image_", index), func(t *testing.T) {
+			t.Parallel()
+			s := openSeparated(t, image)
+			check(t, s)
+			require.NoError(t, s.Close())
+		})
 	}
 }
 
