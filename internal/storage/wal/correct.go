@@ -20,7 +20,12 @@ import (
 // correctHeader repairs the first size bytes of block, which is at offset of the file at path.
 func (d *directory) correctHeader(path string, block []byte, offset int64, size int, seed uint64) error {
 	isValid := func() bool { return hasValidChecksum(block[:size], seed) }
-	if len(block) < blockBytes || isValid() || !logentry.CorrectByte(block[:size], isValid) {
+	// Unwritten space is zero, and no header is one byte away from that. The search would cost 255 hashes a byte.
+	isWritten := func(value byte) bool { return value != 0 }
+	if len(block) < blockBytes || !slices.ContainsFunc(block[:size], isWritten) {
+		return nil
+	}
+	if isValid() || !logentry.CorrectByte(block[:size], isValid) {
 		return nil
 	}
 	return d.writeCorrection(path, block, offset)
