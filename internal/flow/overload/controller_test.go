@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -125,15 +126,18 @@ func (q *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount 
 func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
 	for _, linkDelay := range []time.Duration{2 * ms, 60 * ms, 300 * ms} {
 		for _, arrivalCount := range []int{capacity * 3 / 2, 2 * capacity, 5 * capacity} {
-			q := newQueueModel()
-			q.linkDelay = linkDelay
-			q.runLoad(20*time.Second, arrivalCount, capacity)
-			q.runLoad(10*time.Second, arrivalCount, capacity)
-			q.runLoad(10*time.Second, arrivalCount, capacity)
-			assert.Greater(t, q.servedCount, 9900*capacity, "%v, %d", linkDelay, arrivalCount)
-			assert.Less(t, q.maxLatency, 2*linkDelay+50*ms, "%v, %d", linkDelay, arrivalCount)
-			q.runLoad(3*time.Second, capacity/2, capacity)
-			assert.False(t, q.controller.IsShedding())
+			t.Run(fmt.Sprintf("%v_%d", linkDelay, arrivalCount), func(t *testing.T) {
+				t.Parallel()
+				q := newQueueModel()
+				q.linkDelay = linkDelay
+				q.runLoad(20*time.Second, arrivalCount, capacity)
+				q.runLoad(10*time.Second, arrivalCount, capacity)
+				q.runLoad(10*time.Second, arrivalCount, capacity)
+				assert.Greater(t, q.servedCount, 9900*capacity)
+				assert.Less(t, q.maxLatency, 2*linkDelay+50*ms)
+				q.runLoad(3*time.Second, capacity/2, capacity)
+				assert.False(t, q.controller.IsShedding())
+			})
 		}
 	}
 }

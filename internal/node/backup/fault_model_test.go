@@ -13,6 +13,7 @@ import (
 // This is a limit of the fault model in docs/guide/guarantees.md. A survivor without the frame of the abort has the
 // same files as after an acknowledged write. See journal/bugs/f92-undecided-writes-unnamed.md.
 func TestFaultModelRecoveryCommitsAWriteWhoseAbortIsLost(t *testing.T) {
+	t.Parallel()
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}}

@@ -119,6 +119,7 @@ func joinCluster(t *testing.T, path string, token JoinToken) error {
 }
 
 func TestSurvivorThatIsAheadOfTheNewClusterDoesNotJoinIt(t *testing.T) {
+	t.Parallel()
 	longer, shorter := writeSurvivorsOfTwoLengths(t)
 	recovery, _, err := convertInPlace(t.Context(), t, shorter)
 	require.NoError(t, err)
@@ -134,6 +135,7 @@ func TestSurvivorThatIsAheadOfTheNewClusterDoesNotJoinIt(t *testing.T) {
 }
 
 func TestSurvivorOfAnotherClusterDoesNotJoin(t *testing.T) {
+	t.Parallel()
 	longer, shorter := writeSurvivorsOfTwoLengths(t)
 	recovery, _, err := convertInPlace(t.Context(), t, longer)
 	require.NoError(t, err)
@@ -144,6 +146,7 @@ func TestSurvivorOfAnotherClusterDoesNotJoin(t *testing.T) {
 
 // The token may be mistyped, and the holder may be lost before the new cluster has started.
 func TestJoinedSurvivorCanJoinAgainOrBeRecoveredFrom(t *testing.T) {
+	t.Parallel()
 	longer, shorter := writeSurvivorsOfTwoLengths(t)
 	recovery, _, err := convertInPlace(t.Context(), t, shorter, longer)
 	require.NoError(t, err)
@@ -159,6 +162,7 @@ func TestJoinedSurvivorCanJoinAgainOrBeRecoveredFrom(t *testing.T) {
 
 // The token may be lost, or the configuration be wrong. Old nodes must still be refused, and so must a longer log.
 func TestRepeatedRecoveryInPlaceContinuesTheSameOldLog(t *testing.T) {
+	t.Parallel()
 	longer, shorter := writeSurvivorsOfTwoLengths(t)
 	other := copyDirectories(t, []string{shorter})[0]
 	for earlierCount := range 3 {
@@ -174,6 +178,7 @@ func TestRepeatedRecoveryInPlaceContinuesTheSameOldLog(t *testing.T) {
 }
 
 func TestInterruptedRecoveryInPlaceStopsTheNodeAndKeepsItsLosses(t *testing.T) {
+	t.Parallel()
 	longer, _ := writeSurvivorsOfTwoLengths(t)
 	checkMark := func() error {
 		directory, err := datadir.Lock(longer)
@@ -196,6 +201,7 @@ func TestInterruptedRecoveryInPlaceStopsTheNodeAndKeepsItsLosses(t *testing.T) {
 
 // The record by which the checkpoint has skipped an entry may follow the survivor's log.
 func TestSurvivorWithoutALogAfterItsCheckpointKeepsNoStore(t *testing.T) {
+	t.Parallel()
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}}

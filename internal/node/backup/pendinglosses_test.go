@@ -39,6 +39,7 @@ func selectEpochLosses(losses []metadata.Loss, epoch uint64) (selected []metadat
 }
 
 func TestNewClusterRecordsTheLossesThatTheOldOneLeftPending(t *testing.T) {
+	t.Parallel()
 	frames := []logentry.Frame{newCatalogFrame(1, 1, nil), newCatalogFrame(2, 2, nil), newCatalogFrame(3, 3, nil)}
 	gateway := metadata.Gateway{GatewayID: metadata.GatewayID{Node: 1}}
 	gatewayIDs := []metadata.GatewayID{gateway.GatewayID}
@@ -89,6 +90,7 @@ func TestNewClusterRecordsTheLossesThatTheOldOneLeftPending(t *testing.T) {
 
 // The state of a1 has the fence, so the recovery merges the write at 1:2, which the lift had not found.
 func TestRecoveryOmitsAMergedWriteFromTheRecordOfALossCheck(t *testing.T) {
+	t.Parallel()
 	fenced, lifted := newFailoverStates(t)
 	lifted.LossChecks = []metadata.LossCheck{{
 		Loss: metadata.Loss{Epoch: 1, AfterIndex: 1, Tables: onlyTable}, Unreported: metadata.Unreported{Nodes: 1},

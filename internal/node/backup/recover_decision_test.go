@@ -14,6 +14,7 @@ import (
 )
 
 func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
+	t.Parallel()
 	newWrite := func(key string) *logentry.Entry {
 		return &logentry.Entry{
 			Kind: logentry.KindWrite, NeedsDecision: true, WeakRules: []uint64{weakRule.Fingerprint()},
@@ -60,6 +61,7 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 }
 
 func TestBackupSpansTheIntentsOfEachEpoch(t *testing.T) {
+	t.Parallel()
 	data, err := kvstore.NewMemoryDisk().Open()
 	require.NoError(t, err)
 	tables := []api.TableID{1}

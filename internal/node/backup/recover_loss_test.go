@@ -50,6 +50,7 @@ func appendFrames(frames ...logentry.Frame) func(storage.Log) error {
 
 // The write at 1:2 was acknowledged behind the fence, and merged after the end of every surviving log.
 func TestRecoveryReportsAFenceThatLiftedAfterTheSurvivingLog(t *testing.T) {
+	t.Parallel()
 	fenced, lifted := newFailoverStates(t)
 	frames := []logentry.Frame{
 		newFrame(1, 1, "common"), newCatalogFrame(2, 2, onlyTable), newCatalogFrame(3, 3, onlyTable),
@@ -71,6 +72,7 @@ func TestRecoveryReportsAFenceThatLiftedAfterTheSurvivingLog(t *testing.T) {
 
 // The fence of epoch 1 still stands, and that of epoch 2 has lifted after the surviving log.
 func TestRecoveryReportsASecondFenceOfOneTable(t *testing.T) {
+	t.Parallel()
 	fenced, _ := newFailoverStates(t)
 	_, losses := recoverRows(t, writeSurvivor(t, fenced, "b1",
 		appendFrames(newFrame(1, 1, "common"), newCatalogFrame(2, 2, onlyTable), newCatalogFrame(3, 3, onlyTable))))
@@ -85,12 +87,14 @@ func TestRecoveryReportsASecondFenceOfOneTable(t *testing.T) {
 }
 
 func TestRestoreAtAForkReportsTheRestOfItsEpoch(t *testing.T) {
+	t.Parallel()
 	_, lifted := newFailoverStates(t)
 	require.Contains(t, listTailLosses(lifted, api.Position{Epoch: 1, Index: 1}),
 		metadata.Loss{Epoch: 1, AfterIndex: 1, Tables: onlyTable})
 }
 
 func TestRecoveryRefusesToOmitSetAsideWrites(t *testing.T) {
+	t.Parallel()
 	fenced, lifted := newFailoverStates(t)
 	frames := []logentry.Frame{newFrame(1, 1, "first"), newFrame(2, 2, "second"), newFrame(3, 3, "third")}
 	orphans := []logentry.Frame{frames[0], newFrame(1, 2, "orphan")}
@@ -124,6 +128,7 @@ func TestRecoveryRefusesToOmitSetAsideWrites(t *testing.T) {
 }
 
 func TestRecoveryKeepsTheTimeOfTheLog(t *testing.T) {
+	t.Parallel()
 	fenced, _ := newFailoverStates(t)
 	recovery, err := OpenRecovery([]string{
 		writeSurvivor(t, fenced, "a1", appendFrames(newFrame(1, 1, "common"), newFrame(1, 2, "orphan"))),
@@ -140,6 +145,7 @@ func TestRecoveryKeepsTheTimeOfTheLog(t *testing.T) {
 
 // The survivor's control state lacks the drop of table 1 and the creation of table 2.
 func TestRecoveryKeepsATableThatOnlyTheLogKnows(t *testing.T) {
+	t.Parallel()
 	_, state := newFailoverStates(t)
 	state.Users = []metadata.User{{Name: "reader", Rights: map[string]string{"t": "read", "recovered-2": "read"}}}
 	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, []*logentry.Entry{
@@ -158,6 +164,7 @@ func TestRecoveryKeepsATableThatOnlyTheLogKnows(t *testing.T) {
 }
 
 func TestRecoveryUsesOrNamesADamagedSetAsideLog(t *testing.T) {
+	t.Parallel()
 	_, state := newFailoverStates(t)
 	state.History = state.History[:1]
 	for _, damagedText := range []string{"second", ""} { // The empty text is found in the file's header.
@@ -193,6 +200,7 @@ func TestRecoveryUsesOrNamesADamagedSetAsideLog(t *testing.T) {
 
 // The failover may have lost safe entries, so the write at 1:2, which has no table grant, may have been acknowledged.
 func TestRecoveryReportsThePendingLossOfAFence(t *testing.T) {
+	t.Parallel()
 	majorityWrite := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 2},
 		[]*logentry.Entry{{Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: 1, Key: []byte("majority")}}}}, 0)
 	for _, source := range []string{"none", "fence", "state"} {
@@ -214,6 +222,7 @@ func TestRecoveryReportsThePendingLossOfAFence(t *testing.T) {
 
 // The write at 1:1 lacks its decision, which the failover may have lost.
 func TestRecoveryKeepsOrReportsAWriteBelowAPendingLoss(t *testing.T) {
+	t.Parallel()
 	_, state := newFailoverStates(t)
 	state.PendingLosses = []metadata.PendingLoss{{Epoch: 1, AfterIndex: 1, DroppedWrites: metadata.IndexRuns{LastIndex: 1}}}
 	undecided := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, []*logentry.Entry{{

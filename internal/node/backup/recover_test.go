@@ -79,6 +79,7 @@ func listLosses(t *testing.T, state *metadata.State) (losses []metadata.Loss) {
 }
 
 func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {
+	t.Parallel()
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "a1", Group: "a"}, {Name: "b1", Group: "b"}},
 		[]metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
@@ -145,6 +146,7 @@ func FuzzDecodeManifest(f *testing.F) {
 
 // The survivor confirmed a suspended write. Its copy, on which the receipt waited, is on nodes that are lost.
 func TestRecoveryCommitsSuspendedWrites(t *testing.T) {
+	t.Parallel()
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}}
@@ -161,6 +163,7 @@ func TestRecoveryCommitsSuspendedWrites(t *testing.T) {
 
 // The survivor has all of epoch 1 and has learned of the failover, but lacks the entry that drops the intents.
 func TestRecoveryLeavesOutSuspendedWriteThatAFailoverAborted(t *testing.T) {
+	t.Parallel()
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	suspension := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 2, Suspended: []uint64{1}},

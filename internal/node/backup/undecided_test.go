@@ -14,6 +14,7 @@ import (
 )
 
 func TestRecoveryNamesTheWritesThatItCommitsWithoutADecision(t *testing.T) {
+	t.Parallel()
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}}
@@ -38,6 +39,7 @@ func TestRecoveryNamesTheWritesThatItCommitsWithoutADecision(t *testing.T) {
 
 // The write's decision may be behind the fence, so the failover has not aborted it.
 func TestRecoveryNamesAnUndecidedWriteBeforeAFence(t *testing.T) {
+	t.Parallel()
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	state.Epoch = 2
@@ -58,6 +60,7 @@ func TestRecoveryNamesAnUndecidedWriteBeforeAFence(t *testing.T) {
 
 // A repair has kept the log up to a damaged frame, and the frames after it as orphans.
 func TestRecoveryMergesTheLogBeforeAGapAlthoughOrphansFollowIt(t *testing.T) {
+	t.Parallel()
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	state.Epoch = 2
