@@ -15,6 +15,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | What may a client conclude from an error? | [Request identity](request-identity.md), [final errors](final-errors.md) |
 | Why is every restarted node distrusted? | [Disk check](disk-check.md), [rollbacks](rollbacks.md) |
 | Why do reads and weak writes ask a majority? | [Reads without a trusted clock](clocks.md) |
+| What limits the main job? | [Where the time goes](where-the-time-goes.md) |
 | How is a row stored? | [Store write path](store-write-path.md), [value log](value-log.md) |
 
 ## All entries
@@ -166,6 +167,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Long runs](long-runs.md) | What 100,000 seeds and two copies of the tests found |
 | [Ports in tests](test-ports.md) | Reserving a port without listening on it |
 | [Fault proxy](fault-proxy.md) | Link faults on one machine |
+| [Where the time goes](where-the-time-goes.md) | The main job on separate machines beside their limit, by phase and by machine; what gives way first |
 | [Stage times](stage-times.md) | Timing every write by batch, without a common clock |
 | [Load generator](load-generator.md) | An open loop over 60,000 sockets |
 | [Cost of the safeguards](cost-of-safeguards.md) | The main job against release 0.1.0, with profiles |
