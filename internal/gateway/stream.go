@@ -189,6 +189,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s.epochCheck.unconfirmedTag = batch.UnconfirmedTag
 	g.releaseConfirmedReads(now)
 	g.releaseDelayedReceipts(batch, now)
+	g.prefetchCalls(batch.Responses)
 	runs, arrivedAt := stages.RunCursor{Runs: batch.Runs}, g.getArrivalTime()
 	for i := range batch.Responses {
 		response, leaderStages := &batch.Responses[i], runs.Next()

@@ -14,13 +14,13 @@ func Prefetch[T any](value *T) { PrefetchPrefix(value, unsafe.Sizeof(*value)) }
 // PrefetchPrefix starts to load the first byteCount bytes of *value. value may be nil.
 func PrefetchPrefix[T any](value *T, byteCount uintptr) {
 	if value != nil {
-		prefetchRange(unsafe.Pointer(value), byteCount)
+		prefetchRange(uintptr(unsafe.Pointer(value)), byteCount)
 	}
 }
 
 // PrefetchSlice starts to load the first elements of values.
 func PrefetchSlice[T any](values []T) {
 	if len(values) > 0 {
-		prefetchRange(unsafe.Pointer(&values[0]), min(uintptr(len(values))*unsafe.Sizeof(values[0]), maxSliceBytes))
+		prefetchRange(uintptr(unsafe.Pointer(&values[0])), min(uintptr(len(values))*unsafe.Sizeof(values[0]), maxSliceBytes))
 	}
 }

@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func prefetchRange(start unsafe.Pointer, size uintptr)
+// func prefetchRange(start, size uintptr)
 TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVD start+0(FP), R0
 	MOVD size+8(FP), R1

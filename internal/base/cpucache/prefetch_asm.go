@@ -2,9 +2,5 @@
 
 package cpucache
 
-import "unsafe"
-
 // prefetchRange covers the 64-byte lines of size bytes at start, and at least one.
-//
-//go:noescape
-func prefetchRange(start unsafe.Pointer, size uintptr)
+func prefetchRange(start, size uintptr)

@@ -36,7 +36,11 @@ type connection struct {
 	server   *Server
 	service  *service.Service
 	accepted *clientlistener.Conn
-	socket   socket
+	// context is that of accepted, whose memory a command then need not touch.
+	context context.Context
+	// footprints does not change once the connection has started.
+	footprints footprints
+	socket     socket
 	// stream is socket, or TLS over it.
 	stream   io.ReadWriter
 	pipeline pipeline
@@ -102,6 +106,7 @@ type connection struct {
 
 func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls.Config) (*connection, error) {
 	c := &connection{server: server, service: server.service, accepted: accepted, connectionMode: newConnectionMode()}
+	c.context = accepted.Context
 	c.activity.openedAt = server.service.ReadClock()
 	c.admission = c.service.NewAdmission(accepted)
 	c.owner = accepted.GetOwner()
@@ -124,6 +129,7 @@ func (c *connection) start(handshakeContext context.Context) {
 			return
 		}
 	}
+	c.findFootprints()
 	c.markStarted()
 	// A new goroutine leaves the handshake's large stack behind.
 	go c.runReader()
@@ -150,7 +156,7 @@ func (c *connection) abort() {
 
 func (c *connection) getHookContext() context.Context {
 	if c.hookContext == nil {
-		ctx, cancel := context.WithCancel(c.accepted.Context)
+		ctx, cancel := context.WithCancel(c.context)
 		endContext := c.service.GetShutdownContext()
 		if c.server.config.IsOnlyAddress {
 			endContext = c.service.GetAbortContext()

@@ -41,6 +41,8 @@ type dispatcher struct {
 	isClosing bool
 	// isForwarded says that the current command has become a call, or has been refused in place of that.
 	isForwarded bool
+	// spare is the next forwarded command, which has been prefetched, or nil.
+	spare *command
 	// refused is where refuseCommand parses.
 	refused gateway.Call
 }
@@ -185,7 +187,7 @@ func (d *dispatcher) reviewReaderLimits(access *service.Access, input []byte, de
 		return 0, denial
 	}
 	d.prepareToBlock()
-	return size, access.ReviewDenial(c.accepted.Context, d.readAt, denial, func() error {
+	return size, access.ReviewDenial(c.context, d.readAt, denial, func() error {
 		if access.GetHighestRight() < auth.Write {
 			return denial
 		}
@@ -198,7 +200,8 @@ func (d *dispatcher) closeConnection() { d.isClosing = true }
 
 func (d *dispatcher) forwardCommand(access service.Access, specification *commandSpecification) {
 	c := d.connection
-	cmd := newCommand(c)
+	cmd := d.takeSpareCommand()
+	defer d.prefetchSpareStorage()
 	cmd.copyArguments(d.arguments)
 	call := &cmd.call
 	call.Request.Operations = cmd.operations[:0]
@@ -206,7 +209,7 @@ func (d *dispatcher) forwardCommand(access service.Access, specification *comman
 	call.BufferBytes = len(cmd.storage)
 	err := d.parser.parseCall(specification, d.arguments, call)
 	if err == nil {
-		err = access.PrepareCall(c.accepted.Context, call, &c.admission, service.Input{
+		err = access.PrepareCall(c.context, call, &c.admission, service.Input{
 			ReadAt: d.readAt, Delay: c.inputDelay, HasWaited: !c.inputAge.arrivedAfter.IsZero(), BeforeWait: d.prepareToBlock,
 			MayOverwriteValues: true,
 		})
@@ -221,7 +224,7 @@ func (d *dispatcher) forwardCommand(access service.Access, specification *comman
 	d.isForwarded = true
 	cmd.weight = max(minCommandWeight, specification.weight, len(cmd.storage))
 	cmd.withTTL = d.parser.hasOption("WITHTTL")
-	d.calls = append(d.calls, service.Submission{Context: c.accepted.Context, Call: call})
+	d.calls = append(d.calls, service.Submission{Context: c.context, Call: call})
 	d.addCommand(cmd)
 }
 

@@ -74,7 +74,7 @@ func (p *inputPacer) waitForSlot(ctx context.Context, c *connection) error {
 
 // paceGrowth precedes the growth of a buffer. It waits once for the next prepaidBytes, so that paceRead does not.
 func (p *inputPacer) paceGrowth(c *connection, prepaidBytes int, isFirstGrowth bool) error {
-	ctx, owner, queues := c.accepted.Context, c.accepted.GetOwner(), &c.server.inputQueues
+	ctx, owner, queues := c.context, c.accepted.GetOwner(), &c.server.inputQueues
 	defer func() { p.unpacedBytes -= prepaidBytes }()
 	if !isFirstGrowth || !queues.paced.HasWaiters(owner.User) {
 		return p.paceRead(ctx, c, prepaidBytes)

@@ -62,7 +62,7 @@ func (l *linkConn) WaitForOutput() {
 
 func (l *linkConn) PaceInput(user string, byteCount int) error {
 	l.pacer.user = user
-	return l.pacer.paceRead(l.connection.accepted.Context, l.connection, byteCount)
+	return l.pacer.paceRead(l.connection.context, l.connection, byteCount)
 }
 
 func (l *linkConn) Abort() { l.connection.abort() }

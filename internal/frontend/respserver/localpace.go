@@ -26,7 +26,7 @@ func (d *dispatcher) paceLocalCommand(byteCount int) error {
 		return nil
 	}
 	d.prepareToBlock()
-	release, err := c.server.inputQueues.local.Acquire(c.accepted.Context, c.accepted.GetOwner())
+	release, err := c.server.inputQueues.local.Acquire(c.context, c.accepted.GetOwner())
 	if err == nil {
 		c.localBytes -= localTurnBytes
 		time.AfterFunc(service.GetSlotTime(localTurnBytes, userInputSlotCount), release)

@@ -87,8 +87,8 @@ func (m *serverModel) connect(user string) *modelClient {
 	client := &modelClient{}
 	accepted := &clientlistener.Conn{Context: context.Background()}
 	client.connection = &connection{
-		server: m.Server, service: m.service, accepted: accepted, stream: &client.replies, isIdentified: true,
-		admission: m.service.NewAdmission(accepted), connectionMode: newConnectionMode(),
+		server: m.Server, service: m.service, accepted: accepted, context: accepted.Context, stream: &client.replies,
+		isIdentified: true, admission: m.service.NewAdmission(accepted), connectionMode: newConnectionMode(),
 	}
 	client.outputHold.Pool = &m.service.Output.Pool
 	client.identity, client.owner.User = auth.Identity{Name: user}, user

@@ -47,12 +47,18 @@ type command struct {
 
 var commandPool sync.Pool
 
-func newCommand(c *connection) *command {
+func allocateCommand() *command {
 	cmd, _ := commandPool.Get().(*command)
 	if cmd == nil {
 		cmd = &command{}
 		cmd.call.Done = cmd.completeCall
 	}
+	return cmd
+}
+
+func newCommand(c *connection) *command { return allocateCommand().initialize(c) }
+
+func (cmd *command) initialize(c *connection) *command {
 	cmd.connection = c
 	cmd.protocol = c.protocol
 	cmd.weight = minCommandWeight

@@ -171,6 +171,7 @@ func (p *poller) startLocked() {
 
 func (p *poller) runWorker(connections []*connection) {
 	worker := &pollWorker{unread: connections, calls: make([]service.Submission, 0, len(connections))}
+	prefetchForRead(connections)
 	for !worker.replaced {
 		if len(worker.unread) == 0 {
 			p.collectCalls(worker)
@@ -183,6 +184,7 @@ func (p *poller) runWorker(connections []*connection) {
 				p.releaseConnections()
 				return
 			}
+			prefetchForRead(worker.unread)
 		}
 		c := worker.unread[0]
 		c.worker = worker
@@ -200,6 +202,9 @@ func (p *poller) startRound() []*connection {
 		}
 		now := p.server.service.ReadClock()
 		p.mutex.Lock()
+		for _, event := range events {
+			p.connections[event.getDescriptor()].prefetchForQueue()
+		}
 		for _, event := range events {
 			c := p.connections[event.getDescriptor()]
 			c.hasHungUp = c.hasHungUp || event.isHangUp()

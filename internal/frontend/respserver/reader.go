@@ -75,7 +75,7 @@ func (c *connection) readCommands() (err error) {
 		previousBytes := len(buffer.data)
 		readErr := c.fillBuffer(&buffer, readFirst)
 		if readErr == nil && buffer.isLarge() {
-			readErr = buffer.pacer.paceRead(c.accepted.Context, c, len(buffer.data)-previousBytes)
+			readErr = buffer.pacer.paceRead(c.context, c, len(buffer.data)-previousBytes)
 		}
 		if readErr == nil && len(buffer.data) == idleBufferBytes {
 			readErr = c.extendIdleRead(&buffer)

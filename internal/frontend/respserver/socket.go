@@ -188,7 +188,7 @@ func (s *socket) abort() {
 func (s *socket) discardInput() {
 	buffer := routerBufferPool.Get().(*[routerBufferBytes]byte)
 	defer routerBufferPool.Put(buffer)
-	ctx, cancel := context.WithTimeout(s.connection.accepted.Context, closeTimeout)
+	ctx, cancel := context.WithTimeout(s.connection.context, closeTimeout)
 	defer cancel()
 	var pacer inputPacer
 	err := syscall.Shutdown(s.descriptor, syscall.SHUT_WR)
