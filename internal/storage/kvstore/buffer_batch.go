@@ -24,7 +24,7 @@ func (w *writeBuffer) update(build func(changes batch) error) error {
 		return w.startDrain()
 	}
 	rowCount := len(w.active.written.records[sectionRows])
-	if rowCount/backgroundSortRecordCount > previousCount/backgroundSortRecordCount && w.hasScannedRows.Load() {
+	if rowCount/backgroundSortRecordCount > previousCount/backgroundSortRecordCount && w.scannedTables.Load() != 0 {
 		sendRequest(w.sortRequests)
 	}
 	return nil

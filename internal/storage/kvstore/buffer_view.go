@@ -90,7 +90,7 @@ func (s bufferState) listRuns(keys span) (runs []runCursor) {
 			if !part.overlapsSpan(keys) {
 				continue
 			}
-			order := current.orders[part].getOrder(&current.arena, s.states[i].records[part])
+			order := current.getOrder(s.states[i], part, keys)
 			for _, sorted := range slices.Backward(order) {
 				runs = append(runs, runCursor{&current.arena, s.removeHidden(i, sorted.records, keys)})
 			}

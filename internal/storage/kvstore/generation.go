@@ -52,7 +52,9 @@ type generation struct {
 	committed atomic.Pointer[generationState]
 	index     keyIndex
 	arena     arena
-	orders    [sectionCount]orderCache
+	// orders serves the scans that are not within the rows of one table.
+	orders      [sectionCount]orderCache
+	tableOrders tableOrders
 
 	// Only the writer uses the next fields, and the drain once the generation is full.
 
@@ -136,9 +138,4 @@ func (g *generation) sortBetween(start, end *generationState) run {
 		runs[i] = g.arena.sortRecords(end.records[i][len(start.records[i]):])
 	}
 	return slices.Concat(runs[:]...)
-}
-
-// mergeRuns is orderCache.mergeRuns for the committed records of a section.
-func (g *generation) mergeRuns(part section) {
-	g.orders[part].mergeRuns(&g.arena, func() []record { return g.committed.Load().records[part] })
 }

@@ -43,6 +43,9 @@ func (s *Store) readRowWithSpill(rowKey []byte, options storedvalue.ReadOptions)
 	return readRow(s.database, rowKey, options)
 }
 
+// maxReservedRowCount bounds the allocation for a page that may have few rows.
+const maxReservedRowCount = 32
+
 // rangePage collects the result of ReadRange.
 type rangePage struct {
 	query storage.RangeQuery
@@ -71,6 +74,9 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 		return errStopScan
 	}
 	p.byteCount += rowBytes
+	if p.rows == nil {
+		p.rows = make([]api.Row, 0, min(max(p.query.Limit, 1), maxReservedRowCount))
+	}
 	row := slices.Concat(key, value.Data)
 	p.rows = append(p.rows, api.Row{
 		Key: row[:len(key):len(key)], Value: row[len(key):], Version: value.Version, ExpiresAt: value.ExpiresAt,

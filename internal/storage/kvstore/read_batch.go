@@ -3,9 +3,11 @@ package kvstore
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tervola/quorate/internal/base/cpucache"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/valuelog"
@@ -25,7 +27,7 @@ func (s *Store) GetRows(reads []storage.RowRead) error {
 	})
 }
 
-// coldRead is a read that memory cannot answer.
+// coldRead is a read that memory may be unable to answer.
 type coldRead struct {
 	key     []byte
 	hash    uint64
@@ -46,20 +48,53 @@ func (w *writeBuffer) readRow(key []byte, options storedvalue.ReadOptions) (stor
 }
 
 func (w *writeBuffer) readRows(reads []storage.RowRead) (err error) {
-	var cold []coldRead
-	epoch := w.cache.epoch.Load()
-	for i := range reads {
-		read := &reads[i]
-		key := encodeTableKey(prefixRow, read.Table, read.Key)
-		hash := hashKey(key)
-		read.Value, err = w.readRowInMemory(hash, key, read.Options)
-		if !read.Options.MemoryOnly && errors.Is(err, storage.ErrNotInMemory) {
-			cold = append(cold, coldRead{key, hash, read.Options, &read.Value})
-		} else if err != nil {
-			return err
+	epoch, encoded := w.cache.epoch.Load(), encodeReads(reads)
+	cold := encoded[:0]
+	for chunk := range slices.Chunk(encoded, prefetchCount) {
+		w.prefetchRows(chunk)
+		for _, read := range chunk {
+			*read.value, err = w.readRowInMemory(read.hash, read.key, read.options)
+			if !read.options.MemoryOnly && errors.Is(err, storage.ErrNotInMemory) {
+				cold = append(cold, read)
+			} else if err != nil {
+				return err
+			}
 		}
 	}
 	return w.loadRows(epoch, cold)
+}
+
+func encodeReads(reads []storage.RowRead) []coldRead {
+	byteCount := 0
+	for i := range reads {
+		byteCount += tablePrefixBytes + len(reads[i].Key)
+	}
+	encoded, keys := make([]coldRead, len(reads)), make([]byte, 0, byteCount)
+	for i := range reads {
+		read, start := &reads[i], len(keys)
+		keys = appendTableKey(keys, prefixRow, read.Table, read.Key)
+		key := slices.Clip(keys[start:])
+		encoded[i] = coldRead{key, hashKey(key), read.Options, &read.Value}
+	}
+	return encoded
+}
+
+// prefetchRows overlaps the first cache miss in each structure that readRowInMemory consults.
+func (w *writeBuffer) prefetchRows(reads []coldRead) {
+	for _, current := range w.view.Load().listGenerations() {
+		table := *current.index.table.Load()
+		for i := range reads {
+			cpucache.Prefetch(&table[scaleHash(reads[i].hash&indexTagMask, len(table))])
+		}
+	}
+	filter := w.filter.complete.Load()
+	for i := range reads {
+		if filter != nil {
+			word, _ := filter.findBits(reads[i].hash)
+			cpucache.Prefetch(word)
+		}
+		w.cache.rows.prefetchBucket(reads[i].hash)
+	}
 }
 
 // maxParallelSearchCount bounds the threads that one batch blocks.

@@ -9,8 +9,8 @@ import (
 // A scan needs the write buffer in key order, which writes and point reads do not. So a generation is sorted on demand:
 // a scan sorts the records that were added since the last scan, and leaves the run for later scans. To bound the number
 // of runs, it sorts the records of the latest ones along with its own, so each run covers more than runGrowthFactor
-// times as many records as the next. Runs stop growing near maxRunRecordCount. Once rows have been scanned, a
-// goroutine of the write buffer sorts them as they arrive, and leaves a scan only the last few.
+// times as many records as the next. Runs stop growing near maxRunRecordCount. Once a table has been scanned, a
+// goroutine of the write buffer sorts its rows as they arrive, and leaves a scan only the last few.
 
 const (
 	runGrowthFactor   = 3
@@ -102,6 +102,11 @@ func (c *orderCache) mergeRuns(source *arena, getRecords func() []record) {
 func (a *arena) selectSpan(records run, keys span) run {
 	compareKey := func(r record, key []byte) int { return bytes.Compare(a.getKey(r), key) }
 	start, _ := slices.BinarySearchFunc(records, keys.lower, compareKey)
-	count, _ := slices.BinarySearchFunc(records[start:], keys.upper, compareKey)
+	// Most spans have few records of a run, and each probe of a distant key is a cache miss.
+	maxCount := 0
+	for start+maxCount < len(records) && compareKey(records[start+maxCount], keys.upper) < 0 {
+		maxCount = 4*maxCount + 1
+	}
+	count, _ := slices.BinarySearchFunc(records[start:min(start+maxCount, len(records))], keys.upper, compareKey)
 	return records[start : start+count]
 }

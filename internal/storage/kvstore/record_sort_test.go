@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // pickSharedKey returns keys that share long prefixes, end in zero bytes, and are prefixes of each other.
@@ -41,7 +44,7 @@ func TestEveryStateOfAGenerationMatchesAMap(t *testing.T) {
 			checks = append(checks, func() { checkBufferState(t, state, rows) })
 			var merger sync.WaitGroup
 			if random.IntN(3) == 0 {
-				merger.Go(func() { tested.mergeRuns(sectionRows) })
+				merger.Go(func() { tested.mergeRuns(math.MaxUint64) })
 			}
 			checks[random.IntN(len(checks))]()
 			merger.Wait()
@@ -75,6 +78,20 @@ func checkBufferState(t *testing.T, state bufferState, expected map[string]strin
 	require.Equal(t, slices.Sorted(maps.Keys(expected)), keys)
 	require.True(t, maps.Equal(expected, scanned), "a scan returned an unexpected value")
 	require.True(t, maps.Equal(expected, found), "a point read returned an unexpected value")
+	for _, table := range []api.TableID{0, 1, 0xffff, math.MaxUint32} {
+		tableRows := newTableSpan(prefixRow, table)
+		expectedRows, scannedRows := []string{}, []string{}
+		for _, key := range keys {
+			if tableRows.contains([]byte(key)) && len(key) >= tablePrefixBytes {
+				expectedRows = append(expectedRows, key+expected[key])
+			}
+		}
+		require.NoError(t, scanRuns(state.listRuns(tableRows), empty, isCurrent, tableRows, ascending, func(key, value []byte) error {
+			scannedRows = append(scannedRows, string(key)+string(value))
+			return nil
+		}))
+		require.Equal(t, expectedRows, scannedRows, "table %d", table)
+	}
 }
 
 func TestArenaHoldsValuesAroundTheChunkSize(t *testing.T) {
@@ -103,15 +120,15 @@ func TestScansDuringMergesSeeEveryCommittedKey(t *testing.T) {
 	defer isDone.Store(true)
 	merger.Go(func() {
 		for !isDone.Load() {
-			tested.mergeRuns(sectionRows)
+			tested.mergeRuns(math.MaxUint64)
 			runtime.Gosched()
 		}
 	})
 	for count := 1; count <= 3000; count++ {
-		tested.addRecord(fmt.Append([]byte{prefixRow}, count*7919%10007), nil, nil, false)
+		tested.addRecord(encodeTableKey(prefixRow, 1, fmt.Append(nil, count*7919%10007)), nil, nil, false)
 		tested.commitBatch()
 		sortedCount := 0
-		for _, cursor := range (&bufferView{tested}).getState().listRuns(newPrefixSpan(prefixRow)) {
+		for _, cursor := range (&bufferView{tested}).getState().listRuns(newTableSpan(prefixRow, 1)) {
 			sortedCount += len(cursor.records)
 		}
 		require.Equal(t, count, sortedCount)

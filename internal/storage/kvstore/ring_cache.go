@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tervola/quorate/internal/base/cpucache"
 )
 
 const (
@@ -146,12 +148,17 @@ func (c *ringCache) deleteKey(hash uint64) {
 	}
 }
 
-// prefetchKeys overlaps the cache misses of operations on hashes. It must not run concurrently with reset.
+// prefetchKeys overlaps the cache misses of operations on hashes.
 func (c *ringCache) prefetchKeys(hashes []uint64) {
 	for _, hash := range hashes {
-		if buckets := c.getShard(hash).prefetchedBuckets.Load(); buckets != nil {
-			atomic.LoadUint64(&(*buckets)[scaleHash(hash, len(*buckets))][0])
-		}
+		c.prefetchBucket(hash)
+	}
+}
+
+// prefetchBucket reads no bucket, so reset may have unmapped it.
+func (c *ringCache) prefetchBucket(hash uint64) {
+	if buckets := c.getShard(hash).prefetchedBuckets.Load(); buckets != nil {
+		cpucache.Prefetch(&(*buckets)[scaleHash(hash, len(*buckets))])
 	}
 }
 
