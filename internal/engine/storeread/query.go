@@ -159,7 +159,7 @@ func findNext(request *api.Request, entries []api.Row, offset int) []byte {
 }
 
 // JoinRows replaces the entries in response.Rows with their rows, and ends the page at api.MaxRangeBytes. getRow returns
-// the row of the entry at offset. JoinRows returns false if a row is absent, so that the two reads belong to different states.
+// the row of the entry at offset, which ascends. JoinRows returns false if a row is absent, so that the two reads belong to different states.
 func JoinRows(request *api.Request, response *api.Response, getRow func(offset int, key []byte) storedvalue.Value) bool {
 	entries := response.Rows
 	response.Rows = make([]api.Row, len(entries))

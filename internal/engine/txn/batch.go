@@ -106,6 +106,7 @@ func (p *Preparer) Prepare(requests []api.Request) *Batch {
 		}
 		if r.markReadyIfRead(); r.state == stateReady {
 			p.speculateEdits(r)
+			r.reserveIndexWrites()
 			if r.transaction.HasDocuments() && readOwners(p.store, storedvalue.ReadOptions{MemoryOnly: true}, r) != nil {
 				r.state, r.needsOwners = stateReading, true // A worker repeats the read, and reports an error.
 			}

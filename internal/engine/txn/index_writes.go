@@ -90,6 +90,13 @@ func (s *Sequencer) refreshOwner(read storage.RowRead) storedvalue.Value {
 	return key.Value
 }
 
+// reserveIndexWrites makes the allocations of the evaluation and of linkIndexWrites, outside the sequencer.
+func (r *prefetchedRequest) reserveIndexWrites() {
+	if count := r.transaction.CountIndexChanges(); count > 0 {
+		r.pending.entry.Writes, r.pending.links = slices.Grow(r.pending.entry.Writes, count), slices.Grow(r.pending.links, count)
+	}
+}
+
 // linkIndexWrites follows an evaluation, which has appended the changes of indexes to the entry of pending.
 func (s *Sequencer) linkIndexWrites(pending *pendingWrite) {
 	writes := pending.entry.Writes[len(pending.links):]

@@ -26,9 +26,8 @@ type overlay struct {
 	writes, pinned deque.Deque[*pendingWrite]
 	suspended      suspendedSet
 	// links holds the written keys, and the newest write of each request ID.
-	links linkTable
-	// indexKeys holds the keys of listIndexWrites.
-	indexKeys sortedKeys
+	links     linkTable
+	indexKeys indexKeys
 	// runs covers a contiguous part of writes, each with at least runKeyCount written keys.
 	runs               deque.Deque[sortedRun]
 	runKeyCount        int
@@ -39,7 +38,7 @@ type overlay struct {
 
 func newOverlay(maxBytes int) overlay {
 	return overlay{
-		links: newLinkTable(maxBytes), indexKeys: newSortedKeys(), runKeyCount: sortedRunKeyCount, suspended: newSuspendedSet(),
+		links: newLinkTable(maxBytes), indexKeys: indexKeys{}, runKeyCount: sortedRunKeyCount, suspended: newSuspendedSet(),
 	}
 }
 
@@ -96,7 +95,7 @@ func (o *overlay) add(pending *pendingWrite) {
 			o.deleteCount++
 		}
 	}
-	o.indexKeys.addWrites(pending.listIndexWrites())
+	o.indexKeys.addWrite(pending)
 	if pending.entry.ID != (api.RequestID{}) {
 		if earlier := o.findByID(pending.idLink.hash, pending.entry.ID); earlier != nil {
 			o.links.removeLink(&earlier.idLink)
@@ -255,7 +254,7 @@ func (o *overlay) remove(pending *pendingWrite) {
 			o.deleteCount--
 		}
 	}
-	o.indexKeys.removeWrites(pending.listIndexWrites())
+	o.indexKeys.removeWrite(pending)
 	o.links.removeLink(&pending.idLink)
 	if pending.wasSuspendable {
 		o.suspendableCount--

@@ -2,9 +2,10 @@ package txn
 
 import (
 	"bytes"
-	"sort"
+	"unsafe"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/cpucache"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
@@ -18,13 +19,18 @@ func (s *Sequencer) readQuery(r *prefetchedRequest, t *table, response *api.Resp
 	if r.page.IsNotReady {
 		return storeread.NewNotReadyError(r.Request)
 	}
+	warmPage(&r.page)
 	response.Rows, response.Next = s.mergeRange(r, r.tables.Index)
-	entries, order := response.Rows, keySelector{isReverse: r.Reverse}
+	for i := range r.page.Targets {
+		cpucache.Prefetch(s.overlay.links.getBucket(s.seed.hashKey(t.ID, r.page.Targets[i].Key)))
+	}
+	// Both lists are in the query's order.
+	entries, order, stored := response.Rows, keySelector{isReverse: r.Reverse}, 0
 	isComplete := storeread.JoinRows(r.Request, response, func(offset int, name []byte) storedvalue.Value {
 		key := evaluate.Key{Hash: s.seed.hashKey(t.ID, name), Table: t.ID}
-		stored := sort.Search(len(r.page.Rows), func(i int) bool {
-			return order.compareKeys(r.page.Rows[i].Key, entries[offset].Key) >= 0
-		})
+		for stored < len(r.page.Rows) && order.compareKeys(r.page.Rows[stored].Key, entries[offset].Key) < 0 {
+			stored++
+		}
 		if stored < len(r.page.Rows) && bytes.Equal(r.page.Targets[stored].Key, name) {
 			key.Value = r.page.Targets[stored].Value
 		}
@@ -37,4 +43,12 @@ func (s *Sequencer) readQuery(r *prefetchedRequest, t *table, response *api.Resp
 		return storeread.ErrRowMissing
 	}
 	return nil
+}
+
+// warmPage overlaps the cache misses on the keys and the values' headers, which another core has written.
+func warmPage(page *storeread.Page) {
+	for i := range page.Targets {
+		cpucache.PrefetchSlice(page.Rows[i].Key)
+		cpucache.Prefetch(unsafe.SliceData(page.Targets[i].Value.Data))
+	}
 }

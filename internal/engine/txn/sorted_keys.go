@@ -1,6 +1,9 @@
 package txn
 
 import (
+	"bytes"
+	"encoding/binary"
+
 	"github.com/tidwall/btree"
 
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -10,29 +13,49 @@ import (
 type sortedKeys struct{ tree *btree.BTreeG[countedKey] }
 
 type countedKey struct {
+	// prefix is the key's first bytes, padded with zeros. It decides most comparisons, without a cache miss on the key.
+	prefix [2]uint64
 	tableKey
 	writeCount int
 }
 
+func newCountedKey(key tableKey, writeCount int) countedKey {
+	var padded [16]byte
+	copy(padded[:], key.key)
+	return countedKey{[2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}, key, writeCount}
+}
+
+func isKeyLess(left, right countedKey) bool {
+	switch {
+	case left.table != right.table:
+		return left.table < right.table
+	case left.prefix[0] != right.prefix[0]:
+		return left.prefix[0] < right.prefix[0]
+	case left.prefix[1] != right.prefix[1]:
+		return left.prefix[1] < right.prefix[1]
+	default:
+		return bytes.Compare(left.key, right.key) < 0
+	}
+}
+
 func newSortedKeys() sortedKeys {
-	isLess := func(left, right countedKey) bool { return compareTableKeys(left.tableKey, right.tableKey) < 0 }
-	return sortedKeys{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+	return sortedKeys{btree.NewBTreeGOptions(isKeyLess, btree.Options{NoLocks: true})}
 }
 
 // addWrites and removeWrites search once for a key that has a single write.
 func (s sortedKeys) addWrites(writes []logentry.Write) {
 	for i := range writes {
 		key := tableKey{writes[i].Table, writes[i].Key}
-		if previous, isReplaced := s.tree.Set(countedKey{key, 1}); isReplaced {
-			s.tree.Set(countedKey{key, previous.writeCount + 1})
+		if previous, isReplaced := s.tree.Set(newCountedKey(key, 1)); isReplaced {
+			s.tree.Set(newCountedKey(key, previous.writeCount+1))
 		}
 	}
 }
 
 func (s sortedKeys) removeWrites(writes []logentry.Write) {
 	for i := range writes {
-		if previous, _ := s.tree.Delete(countedKey{tableKey: tableKey{writes[i].Table, writes[i].Key}}); previous.writeCount > 1 {
-			s.tree.Set(countedKey{previous.tableKey, previous.writeCount - 1})
+		if previous, _ := s.tree.Delete(newCountedKey(tableKey{writes[i].Table, writes[i].Key}, 0)); previous.writeCount > 1 {
+			s.tree.Set(newCountedKey(previous.tableKey, previous.writeCount-1))
 		}
 	}
 }
@@ -44,7 +67,7 @@ func (s sortedKeys) visitKeys(selector *keySelector, isInSpan func(key tableKey)
 	if selector.isReverse {
 		scan = s.tree.Descend
 	}
-	scan(countedKey{tableKey: bound}, func(written countedKey) bool {
+	scan(newCountedKey(bound, 0), func(written countedKey) bool {
 		return isInSpan(written.tableKey) || compareTableKeys(written.tableKey, bound) == 0
 	})
 }

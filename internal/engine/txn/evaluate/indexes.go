@@ -3,6 +3,7 @@ package evaluate
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/tervola/quorate/internal/api"
@@ -110,6 +111,7 @@ func (e *edit) computeChanges(operation *api.Operation, oldDocument, newDocument
 // appendDifference takes two sorted lists, and returns their size.
 func (e *edit) appendDifference(definition *index.Definition, removed, added []index.Entry) (byteCount int) {
 	addsUniqueEntry := false
+	e.changes = slices.Grow(e.changes, len(removed)+len(added))
 	for len(removed)+len(added) > 0 {
 		order := len(added) - len(removed)
 		if len(removed) > 0 && len(added) > 0 {
@@ -153,6 +155,16 @@ func (e *edit) findNewDocument(codec editCodec, operation *api.Operation, work *
 	default:
 		return nil, nil
 	}
+}
+
+// CountIndexChanges returns how many writes the current edits add to the entry, at most.
+func (t *Transaction) CountIndexChanges() (count int) {
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		if result := t.keys[i].edit; result != nil {
+			count += len(result.changes)
+		}
+	}
+	return count
 }
 
 // FindRejectedPut follows a complete ComputeEdits. It returns the error for a put that no state of the table would accept.

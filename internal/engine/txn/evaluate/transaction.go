@@ -176,6 +176,7 @@ func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict
 	if !t.isStatic {
 		t.entry.Writes = t.entry.ListRowWrites()
 		t.entry.Results = t.entry.Results[:0]
+		indexed.writes = t.entry.Writes[len(t.entry.Writes):] // The caller may have reserved CountIndexChanges elements.
 		work := document.Work{Limit: MaxWork}
 		for i := range t.operations {
 			conflict := t.evaluateOperation(environment, i, &work)
