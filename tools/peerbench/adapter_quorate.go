@@ -44,8 +44,11 @@ func (peer *quoratePeer) OpenConnection(context.Context) (_ Connection, err erro
 }
 
 func (connection quorateConnection) WriteValue(ctx context.Context, key string, value []byte) error {
-	command := connection.client.B().Arbitrary("PUT").Args("bookings", key, string(value), "SCOPE", connection.scope).Build()
-	receipt, err := connection.client.Do(ctx, command).AsMap()
+	return connection.checkReceipt(connection.runCommand(ctx, "PUT", "bookings", key, string(value), "SCOPE", connection.scope))
+}
+
+func (connection quorateConnection) checkReceipt(reply rueidis.RedisResult) error {
+	receipt, err := reply.AsMap()
 	if err != nil {
 		return err
 	}
