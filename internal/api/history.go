@@ -16,6 +16,8 @@ type History struct {
 	UnixMillis int64          `json:"unix_ms"`
 	Samples    []Sample       `json:"samples"`
 	Events     []ClusterEvent `json:"events"`
+	// Outages is complete in every result, because an outage changes when it ends.
+	Outages []ClusterEvent `json:"outages"`
 }
 
 // Sample describes an interval under one write leader, which ends at UnixMillis. Nothing is known about the time
@@ -53,6 +55,7 @@ const (
 	EventFence      = "fence"
 	EventLoss       = "loss"
 	EventMembership = "membership"
+	EventNode       = "node"
 	EventOperator   = "operator"
 )
 
@@ -65,6 +68,11 @@ type ClusterEvent struct {
 	// Epoch is the latest that had begun.
 	Epoch   uint64 `json:"epoch"`
 	Message string `json:"message"`
+	// An outage lasts from UnixMillis to EndUnixMillis, which is 0 if IsOngoing.
+	EndUnixMillis int64 `json:"end_unix_ms,omitempty"`
+	IsOngoing     bool  `json:"ongoing,omitempty"`
+	// IsRecovery says that the event ends a fault.
+	IsRecovery bool `json:"recovery,omitempty"`
 	// Transition is set for a degrade or a restore.
 	Transition *ScopeEvent `json:"transition,omitempty"`
 }

@@ -69,6 +69,13 @@ const (
 	reasonPreferredGroup handoverReason = "preferred_group"
 )
 
+// handoverCauses holds the values of metadata.View.BetterLeaderCause.
+var handoverCauses = map[handoverReason]string{
+	reasonFloors:         "another leader can meet more of the floors in use",
+	reasonSlow:           "it is slower than other nodes",
+	reasonPreferredGroup: "it is outside preferred_group",
+}
+
 // succession is the leader's side, for one epoch.
 type succession struct {
 	*localNode

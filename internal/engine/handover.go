@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -25,6 +26,8 @@ const (
 	shortBacklogDuration, backlogTimeout = 500 * time.Millisecond, 2 * time.Second
 )
 
+const switchoverCause = "an operator has run switchover"
+
 // handover is a planned resignation, in two stages.
 //
 //  1. Writes under a revocable scope end on this leader, because its successor would abort them. They may wait for any
@@ -36,6 +39,8 @@ const (
 // See journal/handover.md.
 type handover struct {
 	successor api.NodeID
+	// cause explains the handover to an operator.
+	cause string
 	// isStalled is metadata.Resignation.IsStalled.
 	isStalled bool
 	// deadline ends the present stage.
@@ -75,11 +80,11 @@ func isLeaderLeaving(state *metadata.State) bool {
 	return !state.GetTopology().GetNodes().Contains(state.Leader)
 }
 
-func (l *leader) beginHandover(now host.Time, successor api.NodeID) {
+func (l *leader) beginHandover(now host.Time, successor api.NodeID, cause string) {
 	if l.handover == nil {
-		l.handover = &handover{successor: successor, deadline: now + drainTimeout}
+		l.handover = &handover{successor: successor, cause: cause, deadline: now + drainTimeout}
 		l.sequencer.DiscardsRevocable = true
-		l.engine.host.Logger().Info("handing over", "epoch", l.engine.view.State.Epoch)
+		l.engine.host.Logger().Info("handing over", "epoch", l.engine.view.State.Epoch, "cause", cause)
 	}
 }
 
@@ -100,7 +105,7 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 	case !l.grants.AreCoveredBy(successors):
 		return api.Errorf(api.CodeRefused, "a switchover now would fence tables until unreachable nodes return; try again")
 	case l.replicas.GetLive().Contains(member.ID):
-		l.beginHandover(now, member.ID)
+		l.beginHandover(now, member.ID, switchoverCause)
 	case l.placement.backlogWait == nil || l.placement.backlogWait.successor != member.ID:
 		l.beginBacklogWait(now, member.ID)
 	}
@@ -140,7 +145,7 @@ func (l *leader) advanceBacklogWait(now host.Time) {
 		l.engine.host.Logger().Warn("cancelled the handover: the successor has not received its backlog",
 			"successor", l.placement.cancelledSuccessor)
 	case l.hasShortBacklog(wait.successor) && l.grants.AreCoveredBy(l.selectSuccessors(now)):
-		l.beginHandover(now, wait.successor)
+		l.beginHandover(now, wait.successor, switchoverCause)
 		l.handover.backlogDeadline = now + backlogTimeout
 	default:
 		return
@@ -150,7 +155,11 @@ func (l *leader) advanceBacklogWait(now host.Time) {
 
 func (l *leader) resignIfDue(now host.Time) {
 	if (l.engine.isShuttingDown || l.isOnlyLocalDiskFull(now)) && now >= l.engine.nextHandoverAt {
-		l.beginHandover(now, api.NoNode)
+		cause := "its disk is full"
+		if l.engine.isShuttingDown {
+			cause = "its process is stopping"
+		}
+		l.beginHandover(now, api.NoNode, cause)
 	}
 	l.advanceBacklogWait(now)
 	l.handOverIfMisplaced(now)
@@ -235,7 +244,11 @@ func (e *Engine) resign(reason string, successor api.NodeID) {
 	if l := e.leader; l != nil {
 		resignation.IsLogSafe = l.grants.GetRedundantIndex() >= max(l.batcher.lastIndex, 1)
 		resignation.IsStalled = l.handover != nil && l.handover.isStalled
-		e.config.Telemetry.SetResignation(reason)
+		description := strings.ReplaceAll(reason, "_", " ")
+		if l.handover != nil {
+			description += " (" + l.handover.cause + ")"
+		}
+		e.config.Telemetry.SetResignation(description)
 		l.close()
 		e.leader = nil
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/host"
@@ -106,6 +107,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 		lastIndex: last, commitIndex: e.log.CommitIndex,
 	}
 	l.clock.frameTime = time.UnixMilli(e.log.MaxUnixMillis)
+	l.outage.interval = telemetry.Outage{StartMillis: e.log.MaxUnixMillis, IsFailover: true}
 	l.batcher.readTime = func() int64 { return l.clock.readFrameTime(&e.view.Time) }
 	l.batcher.readClockOffset = l.clock.getFrameOffset
 	l.progress = replication.NewProgress(e.log, l.replicas)
@@ -151,7 +153,7 @@ func (l *leader) setState(now host.Time, state *metadata.State) {
 // and would be elected again and again while the others need longer than a handover to catch up.
 func (l *leader) handOverIfLeaving(now host.Time, state *metadata.State) {
 	if l.isServing && isLeaderLeaving(state) {
-		l.beginHandover(now, api.NoNode)
+		l.beginHandover(now, api.NoNode, "the node is leaving the voting nodes")
 	}
 }
 
@@ -241,6 +243,7 @@ func (l *leader) startServingIfReady(now host.Time) {
 	if !l.isServing && l.grants.IsEpochStarted() && e.log.Applied.Index >= l.startIndex {
 		l.isServing = true
 		l.publishPreparer()
+		l.reportOutage(now)
 		l.handOverIfLeaving(now, e.view.State)
 		e.host.Logger().Info("accepting writes", "epoch", e.view.State.Epoch)
 	}

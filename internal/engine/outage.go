@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/scope"
 )
@@ -24,6 +25,8 @@ type writeOutage struct {
 	memoryExhausted api.NodeSet
 	// With an even number of data nodes, half of them can move the safe index while no majority confirms.
 	safe, majority indexWatch
+	// interval is open while its StartMillis is not 0. reported is what the telemetry has of it.
+	interval, reported telemetry.Outage
 }
 
 // indexWatch tells how long an index has stood still.
@@ -44,6 +47,10 @@ func (w *indexWatch) isStalled(now host.Time) bool { return now-w.changedAt > ma
 
 func (l *leader) checkOutage(now host.Time) {
 	outage := &l.outage
+	if outage.safe.changedAt != 0 && outage.safe.isStalled(now) {
+		// If this process was paused, confirmations may already have ended the stall.
+		l.beginOutage(now - outage.safe.changedAt)
+	}
 	isSafeIndexStalled := outage.safe.checkStall(now, l.grants.SafeIndex)
 	dataNodes := l.engine.view.State.GetTopology().GetNodes()
 	isMajorityStalled := outage.majority.checkStall(now, scope.NewBaseRule(dataNodes).FindIndex(&l.progress.Durable,
@@ -67,6 +74,40 @@ func (l *leader) checkOutage(now host.Time) {
 			l.engine.view.State.FormatNodes(l.inheritance.FindAwaited()))
 	default:
 		outage.cause = "no majority of the data nodes confirms writes" + l.explainLags(now)
+	}
+	if outage.cause != "" {
+		var age time.Duration
+		if isMajorityStalled {
+			age = now - outage.majority.changedAt
+		}
+		l.beginOutage(age)
+		outage.interval.Cause = cmp.Or(outage.interval.Cause, outage.cause)
+	}
+	l.reportOutage(now)
+}
+
+// beginOutage opens an interval that has lasted for age, unless one is open.
+func (l *leader) beginOutage(age time.Duration) {
+	if l.outage.interval.StartMillis == 0 {
+		l.outage.interval = telemetry.Outage{StartMillis: l.engine.readEventTime().Add(-age).UnixMilli()}
+	}
+}
+
+// reportOutage passes the open interval to the telemetry, and ends it if writes can commit. One that has served and lost
+// its lease reports nothing, because a successor may serve. If none does, the next one's interval covers the time.
+func (l *leader) reportOutage(now host.Time) {
+	outage := &l.outage
+	if outage.interval.StartMillis == 0 || (l.isServing && !l.hasLease(now)) {
+		return
+	}
+	current := outage.interval
+	if l.isServing && outage.cause == "" {
+		current.EndMillis = max(l.engine.readEventTime().UnixMilli(), current.StartMillis+1)
+		outage.interval = telemetry.Outage{}
+	}
+	if current != outage.reported {
+		outage.reported = current
+		l.engine.config.Telemetry.AddOutage(current)
 	}
 }
 

@@ -71,7 +71,7 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 	}
 	if successor := l.findMostAdvanced(view.BetterLeaders & healthy &^ l.progress.Applying); successor != api.NoNode {
 		l.engine.host.CountEvent("automatic_handover")
-		l.beginHandover(now, successor)
+		l.beginHandover(now, successor, view.BetterLeaderCause)
 	}
 }
 

@@ -80,6 +80,9 @@ func (e *Engine) GetReplicaStatus() *api.LeaderStatus {
 	return status
 }
 
+// GetLastFrameMillis returns the time of the log's last frame, or 0.
+func (e *Engine) GetLastFrameMillis() int64 { return e.log.MaxUnixMillis }
+
 // readEventTime returns the cluster's time, which the history uses too, or else the node's own.
 func (e *Engine) readEventTime() time.Time {
 	if e.view.Time.MeasuredAt == 0 {

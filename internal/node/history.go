@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	collectInterval       = 250 * time.Millisecond
-	majorityCheckInterval = time.Second
-	historySaveInterval   = 30 * time.Second
+	collectInterval         = 250 * time.Millisecond
+	majorityCheckInterval   = time.Second
+	clusterTimePollInterval = 20 * time.Millisecond
+	historySaveInterval     = 30 * time.Second
 	// historyHandoverTimeout bounds what the last exchange adds to a shutdown.
 	historyHandoverTimeout = 250 * time.Millisecond
 	// maxQueuedStateCount bounds the control states that wait for a comparison. Beyond it, changes are compared together.
@@ -36,8 +37,9 @@ type historyService struct {
 	data  *dataPlane
 	store *history.Store
 	// recorder belongs to the engine's loop.
-	recorder *telemetry.Recorder
-	hotKeys  hotkeys.Window
+	recorder  *telemetry.Recorder
+	hotKeys   hotkeys.Window
+	startedAt time.Time
 	// loaded is closed once the store has the saved records. No exchange precedes that.
 	loaded chan struct{}
 	states chan *metadata.State
@@ -47,6 +49,7 @@ type historyService struct {
 	samplerMutex sync.Mutex
 	sampler      *history.Sampler
 	batches      []telemetry.Batch
+	members      history.MemberWatch
 }
 
 func newHistoryService(d *dataPlane) *historyService {
@@ -54,11 +57,17 @@ func newHistoryService(d *dataPlane) *historyService {
 	k := &historyService{
 		data: d, store: history.NewStore(n.self.Name, d.instance.readClusterTime), recorder: new(telemetry.Recorder),
 		loaded: make(chan struct{}), states: make(chan *metadata.State, maxQueuedStateCount),
-		exchangeRequests: make(chan struct{}, 1),
+		exchangeRequests: make(chan struct{}, 1), startedAt: time.Now(),
 	}
 	k.sampler = history.NewSampler(k.store, n.options.Engine.Monitor)
 	k.sampler.OnReceipts = n.metrics.commits.addBatch
 	return k
+}
+
+// hasClusterTime is false from a start until a leader is heard. Events wait for that, since the node's clock may be wrong.
+func (i *instance) hasClusterTime() bool {
+	view := i.view.Load()
+	return view != nil && view.Time.MeasuredAt != 0
 }
 
 // readClusterTime returns the node's own wall time until it knows the cluster's.
@@ -92,14 +101,20 @@ func (k *historyService) maintainFiles() {
 	if err := files.Load(); err != nil {
 		logger.Info("cannot read the saved history; the other nodes will supply it", "error", err)
 	}
-	files.RecordStart(i.node.self.Name)
+	needsRestartEvent := files.RecordCrash(i.node.self.Name)
 	close(k.loaded)
 	var saveErr error
 	for isRunning, savedAt := true, time.Now(); isRunning; {
-		if isRunning = sleep.For(i.ctx, collectInterval); isRunning {
-			files.MarkRunning()
-		} else {
+		isRunning = sleep.For(i.ctx, collectInterval)
+		hasClusterTime := i.hasClusterTime()
+		if needsRestartEvent && (hasClusterTime || !isRunning) {
+			files.RecordRestart(i.node.self.Name, time.Since(k.startedAt))
+			needsRestartEvent = false
+		}
+		if !isRunning {
 			files.RecordStop(i.node.self.Name)
+		} else if hasClusterTime {
+			files.MarkRunning()
 		}
 		// A failed Save may have appended a part of the records, so it is not repeated early.
 		isUrgent := saveErr == nil && !k.data.isDiskFull.Load() && files.HasUrgentRecords()
@@ -127,6 +142,8 @@ func (k *historyService) offerState(state *metadata.State) {
 
 func (k *historyService) followStates() {
 	var previous *metadata.State
+	for !k.data.instance.hasClusterTime() && sleep.For(k.data.instance.ctx, clusterTimePollInterval) {
+	}
 	for {
 		select {
 		case <-k.data.instance.ctx.Done():
@@ -149,7 +166,7 @@ func (k *historyService) followMajority() {
 	hadMajority, isCutOff := true, false
 	for sleep.For(i.ctx, majorityCheckInterval) {
 		state, hasMajority := i.getState(), i.machines.Control.HasController()
-		if state == nil {
+		if state == nil || !i.hasClusterTime() {
 			continue
 		}
 		if hasMajority == hadMajority && hasMajority == isCutOff {
@@ -158,7 +175,9 @@ func (k *historyService) followMajority() {
 			if isCutOff {
 				message = " reaches no majority of the members"
 			}
-			k.store.AddEvent(api.ClusterEvent{Kind: api.EventOutage, Epoch: state.Epoch, Message: i.node.self.Name + message})
+			k.store.AddEvent(api.ClusterEvent{
+				Kind: api.EventNode, Epoch: state.Epoch, Message: i.node.self.Name + message, IsRecovery: hasMajority,
+			})
 		}
 		hadMajority = hasMajority
 	}
@@ -169,9 +188,10 @@ func (k *historyService) collectTelemetry(ctx context.Context, needsAdvice bool)
 	k.samplerMutex.Lock()
 	defer k.samplerMutex.Unlock()
 	type collection struct {
-		now     host.Time
-		batches []telemetry.Batch
-		status  *api.LeaderStatus
+		now             host.Time
+		batches         []telemetry.Batch
+		status          *api.LeaderStatus
+		lastFrameMillis int64
 	}
 	// The loop must not outlast this call with the batches, so only the end of the instance ends the wait.
 	d, previous := k.data, k.batches
@@ -179,13 +199,19 @@ func (k *historyService) collectTelemetry(ctx context.Context, needsAdvice bool)
 		return
 	}
 	result, err := callOnLoop(d.instance.ctx, d.instance, d.engineLoop, func(done func(collection)) {
-		done(collection{d.engineLoop.Now(), k.recorder.Take(previous), d.engine.GetReplicaStatus()})
+		done(collection{d.engineLoop.Now(), k.recorder.Take(previous), d.engine.GetReplicaStatus(), d.engine.GetLastFrameMillis()})
 	})
 	k.batches = result.batches
-	if err == nil {
-		k.sampler.AddBatches(result.now, result.batches, result.status, needsAdvice)
-		k.hotKeys.AddBatches(result.now, result.batches, result.status != nil)
+	if err != nil {
+		return
 	}
+	k.sampler.AddBatches(result.now, result.batches, result.status, needsAdvice)
+	k.hotKeys.AddBatches(result.now, result.batches, result.status != nil)
+	k.members.ObserveView(k.store, result.now, d.instance.view.Load())
+	if !d.frontend.Service.GetStats().Leader.IsSilent {
+		result.lastFrameMillis = 0
+	}
+	k.store.SetSilence(d.instance.node.self.Name, result.lastFrameMillis)
 }
 
 // followPeers exchanges records with the leader or, while none answers, with any data node.

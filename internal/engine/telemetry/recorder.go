@@ -65,9 +65,22 @@ type Batch struct {
 	Observations []Observation
 	Receipts     []Receipts
 	Transitions  []api.ScopeEvent
+	Outages      []Outage
 	Keys         KeySamples
-	// Resignation is the reason, in snake_case, if the leader has resigned after these passes.
+	// Resignation is the reason, for an operator, if the leader has resigned after these passes.
 	Resignation string
+}
+
+// Outage is an interval in which no write could commit, as one leader knows it. Its times are the cluster's, in Unix
+// milliseconds. It replaces an earlier one with the same start.
+type Outage struct {
+	StartMillis int64 `json:"start_ms"`
+	// EndMillis is 0 while the outage lasts.
+	EndMillis int64 `json:"end_ms,omitempty"`
+	// IsFailover says that it starts at the last frame of the earlier epochs.
+	IsFailover bool `json:"failover,omitempty"`
+	// Cause is the first api.LeaderStatus.WriteOutage in the interval, if any.
+	Cause string `json:"cause,omitempty"`
 }
 
 // Recorder outlives the epochs of one engine. Only the engine's loop may call it. A nil Recorder records nothing.
@@ -138,6 +151,16 @@ func (r *Recorder) AddTransition(transition api.ScopeEvent) {
 	}
 	if batch := &r.batches[len(r.batches)-1]; len(batch.Transitions) < maxTransitionCount {
 		batch.Transitions = append(batch.Transitions, transition)
+	}
+}
+
+// AddOutage records the start, the cause or the end of an outage.
+func (r *Recorder) AddOutage(outage Outage) {
+	if r == nil {
+		return
+	}
+	if batch := &r.batches[len(r.batches)-1]; len(batch.Outages) < maxTransitionCount {
+		batch.Outages = append(batch.Outages, outage)
 	}
 }
 

@@ -68,7 +68,7 @@ func (c *call) listEvents(leader *api.LeaderStatus) (transitions []api.ScopeEven
 	for _, transition := range leader.Events {
 		current = append(current, history.DescribeTransition(leader.Epoch, transition))
 	}
-	log = c.filterEvents(c.GetHistory().ListRecentEvents(maxStatusEventCount, current))
+	log = c.filterEvents(c.GetHistory().ListRecentEvents(maxStatusEventCount, slices.Concat(current, c.GetHistory().ListOutages())))
 	transitions = []api.ScopeEvent{}
 	for _, event := range log {
 		// Only the history has the restore with which the present epoch began.

@@ -14,6 +14,9 @@ import (
 // maxMessageLength bounds what the text of a client's scope or argument adds to an event.
 const maxMessageLength = 600
 
+// electionKeyPrefix and an epoch form the ID of the event that names the epoch's leader.
+const electionKeyPrefix = "leader "
+
 // AddEvent records event. An event without a time gets the present one, and one without an ID a new one.
 func (s *Store) AddEvent(event api.ClusterEvent) {
 	if event.UnixMillis == 0 {
@@ -44,7 +47,7 @@ func DescribeTransition(epoch uint64, transition api.ScopeEvent) api.ClusterEven
 	}
 	verb := "degraded"
 	if !transition.Degraded {
-		event.Kind = api.EventRestore
+		event.Kind, event.IsRecovery = api.EventRestore, true
 		verb = "restored"
 	}
 	cause := transition.Detail
@@ -89,8 +92,8 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 			previous.Epoch)
 	}
 	if next.Leader != api.NoNode && (next.Epoch != previous.Epoch || previous.Leader == api.NoNode) {
-		add(api.EventLeader, fmt.Sprint("leader ", next.Epoch), "%s is the leader of epoch %d", next.GetNodeName(next.Leader),
-			next.Epoch)
+		add(api.EventLeader, fmt.Sprint(electionKeyPrefix, next.Epoch), "%s is the leader of epoch %d",
+			next.GetNodeName(next.Leader), next.Epoch)
 	}
 	getFenceEpoch := func(fence metadata.Fence) uint64 { return fence.Epoch }
 	for _, fence := range listMissing(next.Fences, previous.Fences, getFenceEpoch) {
@@ -101,6 +104,7 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	for _, fence := range listMissing(previous.Fences, next.Fences, getFenceEpoch) {
 		add(api.EventFence, fmt.Sprint("lift ", fence.Epoch), "The fence of epoch %d on %s has lifted",
 			fence.Epoch, joinTableNames(previous, fence.GetTables()))
+		events[len(events)-1].IsRecovery = true
 	}
 	getLossID := func(loss metadata.Loss) string {
 		if loss.IsPossible {
@@ -140,6 +144,7 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 				"%s counts toward no rule until it is rebuilt: its disk was lost, old or damaged", member.Name)
 		case !earlier.CaughtUp && member.CaughtUp && member.Role.IsVotingReplica():
 			add(api.EventMembership, "ready "+id, "%s has caught up, and counts toward rules", member.Name)
+			events[len(events)-1].IsRecovery = true
 		}
 	}
 	return events

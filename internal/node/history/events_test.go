@@ -41,7 +41,9 @@ func TestCrashAndStopAreListedAtTheirTimes(t *testing.T) {
 		now = now.Add(time.Minute)
 		files := &Files{Store: newTestStore(&now), Directory: directory, ClusterID: "test"}
 		require.NoError(t, files.Load())
-		files.RecordStart("a1")
+		if files.RecordCrash("a1") {
+			files.RecordRestart("a1", 0)
+		}
 		now = now.Add(time.Second)
 		files.MarkRunning()
 		return files

@@ -23,7 +23,7 @@ const (
 )
 
 // urgentKinds are saved at once, because they explain a failure of all nodes that may follow.
-var urgentKinds = []Kind{KindEvent, KindTransition}
+var urgentKinds = []Kind{KindEvent, KindTransition, KindOutage}
 
 // Files keeps a Store across restarts. The file KIND-CLUSTER-UNIXSECONDS.v1 holds the records that arrived from that
 // time on, each on a line after its CRC-32 in hexadecimal. Only the urgentKinds are synced, and an invalid line is

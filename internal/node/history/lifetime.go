@@ -14,19 +14,24 @@ import (
 
 func (f *Files) getMarkerPath() string { return filepath.Join(f.Directory, "running-"+f.ClusterID) }
 
-// RecordStart adds the events of a crash of the named node's previous process, if there was one. It follows Load.
-func (f *Files) RecordStart(nodeName string) {
+// RecordCrash adds the event of a crash of the named node's previous process, if there was one. It follows Load, and
+// reports whether there was a previous process.
+func (f *Files) RecordCrash(nodeName string) (hasEnded bool) {
 	stopID := "stop " + nodeName + " "
-	hasEnded := f.Store.hasKeyPrefix(stopID)
+	hasEnded = f.Store.hasKeyPrefix(stopID)
 	if marker, err := os.Stat(f.getMarkerPath()); err == nil {
 		hasEnded = true
-		f.addLifetimeEvent(stopID, marker.ModTime(), nodeName+" has crashed, was killed, or has lost power")
-	}
-	if hasEnded {
-		f.addLifetimeEvent("start "+nodeName+" ", f.Store.readTime(), nodeName+" has started again")
+		f.addLifetimeEvent(stopID, marker.ModTime(), api.ClusterEvent{Message: nodeName + " has crashed, was killed, or has lost power"})
 	}
 	// The marker keeps its time until the first MarkRunning, so another crash repeats the event with the same ID.
 	_ = appendToFile(f.getMarkerPath(), nil, false) // Without a marker a crash is only not listed.
+	return hasEnded
+}
+
+// RecordRestart adds the event of this process's start, which was uptime ago.
+func (f *Files) RecordRestart(nodeName string, uptime time.Duration) {
+	f.addLifetimeEvent("start "+nodeName+" ", f.Store.readTime().Add(-uptime),
+		api.ClusterEvent{Message: nodeName + " has started again", IsRecovery: true})
 }
 
 // MarkRunning records that the process runs now.
@@ -36,14 +41,12 @@ func (f *Files) MarkRunning() {
 
 // RecordStop adds the event of a shutdown. It precedes the last Save.
 func (f *Files) RecordStop(nodeName string) {
-	f.addLifetimeEvent("stop "+nodeName+" ", f.Store.readTime(), nodeName+" has stopped")
+	f.addLifetimeEvent("stop "+nodeName+" ", f.Store.readTime(), api.ClusterEvent{Message: nodeName + " has stopped"})
 	_ = os.Remove(f.getMarkerPath()) // Save reports a failing disk.
 }
 
-func (f *Files) addLifetimeEvent(idPrefix string, at time.Time, message string) {
-	event := api.ClusterEvent{
-		ID: fmt.Sprint(idPrefix, at.UnixMilli()), UnixMillis: at.UnixMilli(), Kind: api.EventMembership, Message: message,
-	}
+func (f *Files) addLifetimeEvent(idPrefix string, at time.Time, event api.ClusterEvent) {
+	event.ID, event.UnixMillis, event.Kind = fmt.Sprint(idPrefix, at.UnixMilli()), at.UnixMilli(), api.EventNode
 	for _, earlier := range f.Store.ListRecentEvents(maxEpochSearchCount, nil) {
 		if earlier.UnixMillis <= event.UnixMillis {
 			event.Epoch = max(event.Epoch, earlier.Epoch)

@@ -30,7 +30,7 @@ func (s *Store) GetPage(cursor string) Page {
 	records, lastNumber := s.listAfter(arrivalNumber)
 	page := Page{Samples: []json.RawMessage{}, History: api.History{
 		Cursor: fmt.Sprintf("%s:%d", s.origin, lastNumber), IsComplete: arrivalNumber == 0,
-		UnixMillis: s.readTime().UnixMilli(),
+		UnixMillis: s.readTime().UnixMilli(), Outages: s.ListOutages(),
 	}}
 	for _, record := range selectRecords(records, KindSample) {
 		page.Samples = append(page.Samples, record.Body)

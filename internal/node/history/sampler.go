@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -38,7 +37,6 @@ type Sampler struct {
 	ruleCounts     map[string]uint64
 	lagMillis      map[string]float64
 	periods        map[string]*openPeriod
-	hasOutage      bool
 }
 
 type openPeriod struct {
@@ -125,13 +123,19 @@ func (s *Sampler) addBatch(now host.Time, batch *telemetry.Batch) {
 	for _, transition := range batch.Transitions {
 		s.store.AddEvent(DescribeTransition(batch.State.Epoch, transition))
 	}
-	// A handover is evident from the control state. The other reasons are faults, and may leave no leader for long.
-	if reason := batch.Resignation; reason != "" && reason != "handover" {
-		name, epoch := batch.State.GetNodeName(batch.State.Leader), batch.State.Epoch
-		s.store.AddEvent(api.ClusterEvent{
-			Kind: api.EventOutage, Epoch: epoch,
-			Message: fmt.Sprintf("%s stops leading epoch %d: %s", name, epoch, strings.ReplaceAll(reason, "_", " ")),
-		})
+	name, epoch := batch.State.GetNodeName(batch.State.Leader), batch.State.Epoch
+	for _, outage := range batch.Outages {
+		s.store.addOutage(outageReport{Outage: outage, Epoch: epoch, Leader: name})
+	}
+	if batch.Resignation != "" {
+		event := api.ClusterEvent{
+			Kind: api.EventLeader, Epoch: epoch, Message: fmt.Sprintf("%s stops leading epoch %d: %s", name, epoch, batch.Resignation),
+		}
+		if s.state != nil {
+			// A paused leader resigns only when it resumes, long after its last pass under the lease.
+			event.UnixMillis = s.convertTime(s.passedAt, now)
+		}
+		s.store.AddEvent(event)
 	}
 }
 
@@ -141,14 +145,6 @@ func (s *Sampler) addStatus(status *api.LeaderStatus) {
 		if member := s.state.FindMember(replica.Name); member != nil && (!replica.LagUnknown || replica.LagMillis > 0) {
 			s.lagMillis[replica.Name] = max(s.lagMillis[replica.Name], replica.LagMillis, api.ConvertToMillis(peaks[member.ID]))
 		}
-	}
-	if hasOutage := status.WriteOutage != ""; hasOutage != s.hasOutage {
-		event := api.ClusterEvent{Kind: api.EventOutage, Epoch: status.Epoch, Message: "Writes can commit again"}
-		if hasOutage {
-			event.Message = "Writes are refused: " + status.WriteOutage
-		}
-		s.store.AddEvent(event)
-		s.hasOutage = hasOutage
 	}
 }
 
@@ -160,7 +156,6 @@ func (s *Sampler) endEpoch(now host.Time) {
 	s.addPeriods(s.convertTime(s.startedAt, now), s.convertTime(s.passedAt, now))
 	s.addSample(now)
 	s.state = nil
-	s.hasOutage = false
 	clear(s.periods)
 }
 

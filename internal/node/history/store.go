@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // Kind is the type of a Record's body.
@@ -23,6 +25,7 @@ type Kind string
 const (
 	KindSample Kind = "sample" // api.Sample
 	KindAdvice Kind = "advice" // advice.Period
+	KindOutage Kind = "outage" // outageReport
 	// The other kinds are of api.ClusterEvent. They are separate so that no flapping scope displaces a rarer event.
 	KindEvent            Kind = "event"
 	KindTransition       Kind = "transition"
@@ -43,6 +46,7 @@ type retention struct {
 var retentions = map[Kind]retention{
 	KindSample:           {time.Hour, 12 << 20},
 	KindAdvice:           {AdviceRetention, 24 << 20},
+	KindOutage:           {7 * 24 * time.Hour, 128 << 10},
 	KindEvent:            {7 * 24 * time.Hour, 1 << 20},
 	KindTransition:       {24 * time.Hour, 1 << 20},
 	KindInlineTransition: {time.Hour, 128 << 10},
@@ -81,6 +85,8 @@ type Store struct {
 	records      []*Record
 	versions     Versions
 	arrivalCount uint64
+	// silence is the argument of SetSilence.
+	silence api.ClusterEvent
 }
 
 // NewStore returns the empty Store of the named node. readTime returns the cluster's time.
