@@ -126,6 +126,55 @@ async function checkLoginOfOpenPage() {
   await openPage.close();
 }
 
+/** Checks the read replica, the indexes and the hot keys. Users' text in them must stay text. */
+async function checkReplicasIndexesAndKeys() {
+  await waitForText("#groups section", /Read replicas of group dr.*dr1\s*streaming from [abc]\d/);
+  runCommand("index", "create", "bookings", "by_port", "--field", "/<i>port");
+  await waitForText("#indexes tr", /bookings\s*by_port\s*\/<i>port\s*ready/);
+  // A real build ends too soon for a poll.
+  const build = { table: "bookings", name: "by_port", fields: ["/port"], state: "building", progress_percent: 40, scanned_rows: 800 };
+  await page.route("**/v1/admin/index.list", (route) => route.fulfill({ json: [build] }));
+  await waitForText("#indexes tr", "building: about 40%, 800 rows");
+  await page.unrouteAll({ behavior: "wait" });
+
+  await page.locator("#hot-keys summary").click();
+  const expected = 'sailings"<b>\\u{202e}key"';
+  for (const deadline = Date.now() + 60_000; !(await page.locator("#hot-keys").textContent())?.includes(expected); ) {
+    assert(Date.now() < deadline, `the hot keys lack ${expected}`);
+    runCommand("add", "sailings", "<b>\u202ekey", "1", "--scope", "majority");
+  }
+}
+
+/** Checks that a long list of events says so, and can be extended. */
+async function checkLongEventList() {
+  await page.route("**/v1/admin/history", async (route) => {
+    const history = await (await route.fetch({ headers: { authorization }, postData: "{}" })).json();
+    history.events = Array.from({ length: 250 }, (_, index) => ({ id: `${index}`, unix_ms: history.unix_ms - index, kind: "loss", message: "text" }));
+    await route.fulfill({ json: history });
+  });
+  await page.locator("#event-kind").selectOption("fence loss");
+  await waitForText("#event-count", "The newest 200 of 250");
+  await page.locator("#more-events").click();
+  await page.locator("#events tbody tr").nth(249).waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await page.reload();
+  await page.locator("#event-kind").selectOption("");
+}
+
+/** Reads and zooms a chart without a pointer. */
+async function checkChartKeyboard() {
+  const chart = page.locator("#rate-chart");
+  const legends = new Set();
+  await chart.press("Home");
+  for (let step = 0; step < 100; step++) {
+    await chart.press("ArrowRight");
+    legends.add(await chart.locator(".u-legend").textContent());
+  }
+  assert.match([...legends].join("\n"), /ALL CLUSTER[1-9]/);
+  await chart.press("+");
+  await page.locator("#reset-zoom").press("Enter");
+}
+
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ["--disable-gpu", "--disable-quic", "--disable-sync"] });
 const page = await browser.newPage({ httpCredentials: credentials });
 page.setDefaultTimeout(60_000);
@@ -149,10 +198,14 @@ try {
     await page.unrouteAll({ behavior: "wait" });
   }
 
+  await checkReplicasIndexesAndKeys();
+  await checkLongEventList();
+
   killNodes("c3");
   await waitForText("#groups tr", /c3\s*unreachable/);
   await waitForText("#scopes tr", /^strict\s*degraded by monitor: .*c3.*MAJORITY CLUSTER/);
   await waitForText("#scopes tr", /^all\s*refusing writes: c3/);
+  await waitForText("#events", "c3 does not answer the leader");
   await writeUntilShown("strict", "#rate-chart", /MAJORITY CLUSTER[1-9]/);
   await waitForHealth("Degraded");
 
@@ -175,7 +228,7 @@ try {
   await waitForText("#advice-nodes tbody tr:first-child", /^c3/);
   assert.match(await readChart("#advice-chart"), /Timeout20 msStrict0%p99[\d.]+ ms/);
   await page.locator("#slow-requests summary").click();
-  await waitForText("#slow-requests tr", /write\s*127.0.0.1\s*admin/);
+  await waitForText("#slow-requests tr", /write\s*127.0.0.1\s*admin.*(events|sailings) "/);
   await checkPhoneWidth();
 
   await writeUntilShown("async", "#grants", /ASYNC/);
@@ -188,6 +241,7 @@ try {
   await page.reload();
   for (const event of [/Failover: .* a1/, /Fenced events/, /Scope strict degraded/, /admin ran scope.degrade/]) await waitForText("#events", event);
   assert.match(await readChart("#rate-chart"), /ALL CLUSTER[1-9]/);
+  await checkChartKeyboard();
   assert.match(await readChart("#latency-chart"), /p99[\d.]+ ms/);
   assert.match(await readChart("#lag-chart"), /c3[\d.]+ s/);
   await page.locator("#subject").selectOption("scopes:strict");
@@ -196,6 +250,7 @@ try {
   killNodes("b1", "b2", "b3", "a3");
   await waitForText("#rate-chart", "First step–Degraded–");
   await waitForText("#events", `${node.name} reaches no majority`);
+  await waitForText("#events tr", /ongoing\s*outage/);
   await waitForHealth("Unknown");
   await waitForText("#summary", /Write leader\s*unknown.*Writes\/s\s*unknown/);
   assert.doesNotMatch(await page.locator("#alerts").innerText(), /Restart|declare-lost/);
@@ -218,6 +273,9 @@ try {
   await waitForText("#events", `${node.name} has started again`);
   await page.reload();
   for (const event of ["has crashed", "reaches no majority"]) await waitForText("#events", `${node.name} ${event}`);
+  await waitForText("#events tr", /to .*outage\s*No write could commit for [\d.m]+s: .*there was no leader/);
+  await page.locator("#events tr").filter({ hasText: `${node.name} has started again` }).locator(".good").first().waitFor();
+  await saveScreenshot("Restarted");
   assert.deepEqual(defects, []);
 } finally {
   await browser.close();

@@ -31,6 +31,6 @@ func TestTypeScriptExample(t *testing.T) {
 
 func TestDashboard(t *testing.T) {
 	directory := t.TempDir()
-	clustertest.StartCluster(t, devcluster.Options{Directory: directory})
+	clustertest.StartCluster(t, devcluster.Options{Directory: directory, ReadReplicas: "dr=1"})
 	runProgram(t, "node", "dashboard.js", clustertest.GetExecutable(), directory)
 }

@@ -21,12 +21,13 @@ interface ClusterStatus {
 interface NodeStatus {
   name: string;
   group: string;
-  role: "data" | "witness";
+  role: "data" | "read_replica" | "witness";
   state: string;
   lag_ms: number;
   http_address: string;
   lag_unknown?: boolean;
   membership?: string;
+  source?: string;
   detail?: string;
   disk_full?: boolean;
 }
@@ -46,6 +47,7 @@ interface HistoryPage {
   unix_ms: number;
   samples: Sample[];
   events: ClusterEvent[];
+  outages: ClusterEvent[];
 }
 
 interface Sample {
@@ -70,6 +72,9 @@ interface ClusterEvent {
   unix_ms: number;
   kind: string;
   message: string;
+  end_unix_ms?: number;
+  ongoing?: boolean;
+  recovery?: boolean;
 }
 
 interface AdvicePoint {
@@ -94,7 +99,28 @@ interface ClientList {
 }
 
 interface SlowRequests {
-  requests: { time: string; total_ms: number; kind: string; address?: string; user: string; result: string; stages: { name: string; ms: number }[] }[];
+  requests: { time: string; total_ms: number; kind: string; address?: string; user: string; result: string; rows?: RowName[]; stages: { name: string; ms: number }[] }[];
+}
+
+interface RowName {
+  table: string;
+  key?: string;
+  key_base64?: string;
+}
+
+interface HotKeys {
+  keys: (RowName & { operations_per_second: number; conflicts_per_second: number })[];
+}
+
+interface IndexStatus {
+  table: string;
+  name: string;
+  fields: string[];
+  unique: boolean;
+  state: "building" | "ready" | "failed";
+  scanned_rows: number;
+  progress_percent: number;
+  error?: string;
 }
 
 // One line of a chart. A null is a gap.
@@ -105,8 +131,9 @@ interface Line {
   isOnRightAxis?: boolean;
 }
 
-// A vertical line of a chart.
+// A vertical line of a chart, or with endX a shaded interval.
 interface Marker {
   x: number;
+  endX?: number;
   label: string;
 }

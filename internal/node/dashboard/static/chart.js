@@ -3,6 +3,8 @@ import { getElement } from "./dom.js";
 const HEIGHT = 190;
 // This gray is legible in both color schemes, which a canvas does not follow by itself.
 const AXIS_STYLE = { stroke: "#7d8590", grid: { stroke: "#7d859028", width: 1 }, ticks: { show: false }, font: "12px system-ui" };
+const OUTAGE_COLOR = "#cf222e30";
+const CURSOR_STEP_COUNT = 100;
 // The first colors are the Okabe-Ito palette, which readers with color blindness can distinguish.
 export const COLORS = ["#0072b2", "#e69f00", "#cc79a7", "#009e73", "#d55e00", "#56b4e9", "#999999", "#8c6bd1", "#a3a000"];
 
@@ -36,6 +38,9 @@ export class Chart {
     this.#element = getElement(id);
     this.#options = options;
     new ResizeObserver(() => this.#plot?.setSize(this.#getSize())).observe(this.#element);
+    Object.assign(this.#element, { tabIndex: 0, role: "group", ariaLabel: "Chart. The arrow keys, Home and End select the values in its legend." });
+    this.#element.addEventListener("keydown", (event) => this.#handleKey(event));
+    this.#element.addEventListener("blur", () => this.#plot?.setCursor({ left: -10, top: -10 }));
   }
 
   /**
@@ -57,6 +62,28 @@ export class Chart {
     this.#plot?.destroy();
     this.#layout = layout;
     this.#plot = new uPlot(this.#createOptions(lines), data, this.#element);
+  }
+
+  /**
+   * Moves the cursor, or zooms to a quarter of the range around it.
+   * @param {KeyboardEvent} event
+   */
+  #handleKey(event) {
+    const plot = this.#plot;
+    if (!plot || event.ctrlKey || event.altKey || event.metaKey) return;
+    const width = plot.over.clientWidth;
+    const left = (plot.cursor.left ?? -1) < 0 ? width : (plot.cursor.left ?? 0);
+    const step = width / CURSOR_STEP_COUNT;
+    const target = new Map([["ArrowLeft", left - step], ["ArrowRight", left + step], ["Home", 0], ["End", width]]).get(event.key);
+    if (target !== undefined) {
+      plot.setCursor({ left: Math.min(Math.max(target, 0), width), top: 0 });
+    } else if (event.key === "+" && this.#options.onZoom) {
+      // The time under the cursor stays there.
+      this.#options.onZoom([plot.posToVal(left * 0.75, "x"), plot.posToVal(left * 0.75 + width / 4, "x")]);
+    } else {
+      return;
+    }
+    event.preventDefault();
   }
 
   #getSize() {
@@ -126,7 +153,8 @@ export class Chart {
     Object.assign(context, { strokeStyle: AXIS_STYLE.stroke, fillStyle: AXIS_STYLE.stroke, lineWidth: unit, textBaseline: "bottom" });
     context.font = `${11 * unit}px system-ui`;
     context.setLineDash([4 * unit, 4 * unit]);
-    this.#markers.forEach(({ x, label }, index) => {
+    this.#markers.forEach(({ x, endX, label }, index) => {
+      if (endX !== undefined) return this.#shadeInterval(plot, x, endX);
       if (x < this.#range[0] || x > this.#range[1]) return;
       const left = plot.valToPos(x, "x", true);
       context.beginPath();
@@ -137,6 +165,22 @@ export class Chart {
       context.textAlign = isOnRight ? "left" : "right";
       context.fillText(label, left + (isOnRight ? 4 : -4) * unit, box.top + box.height - (4 + 14 * (index % 2)) * unit);
     });
+    context.restore();
+  }
+
+  /**
+   * @param {import("uplot")} plot
+   * @param {number} startX
+   * @param {number} endX
+   */
+  #shadeInterval(plot, startX, endX) {
+    const { ctx: context, bbox: box } = plot;
+    if (endX < this.#range[0] || startX > this.#range[1]) return;
+    const left = plot.valToPos(Math.max(startX, this.#range[0]), "x", true);
+    const right = plot.valToPos(Math.min(endX, this.#range[1]), "x", true);
+    context.save();
+    context.fillStyle = OUTAGE_COLOR;
+    context.fillRect(left, box.top, Math.max(right - left, 2 * devicePixelRatio), box.height);
     context.restore();
   }
 }

@@ -1,12 +1,13 @@
 import { createElement, createTable, createText, getElement, updateChildren } from "./dom.js";
-import { formatMillis, formatTime } from "./format.js";
+import { formatKey, formatMillis, formatNumber, formatTime } from "./format.js";
 import { getMessage, runAdmin, startPolling } from "./requests.js";
 
-const POLL_INTERVAL_MS = 10_000;
+const POLL_INTERVAL_MS = 5000;
 const MAX_ROW_COUNT = 100;
 
-/** Fills the two reports that need the admin right, while they are open. */
+/** Fills the reports that need the admin right, while they are open. */
 export function startClientReports() {
+  startReport("hot-keys", async () => createHotKeyTable(await runAdmin("hot-keys")));
   startReport("slow-requests", async () => createSlowRequestTable(await runAdmin("slow-requests")));
   startReport("clients", async () => createClientTable(await runAdmin("client.list")));
 }
@@ -24,16 +25,25 @@ function startReport(id, fetchContent) {
   details.addEventListener("toggle", refreshNow);
 }
 
+/** @param {HotKeys} report */
+function createHotKeyTable(report) {
+  const rows = report.keys.map((row) => [
+    createText(row.table), createText(formatKey(row)), formatNumber(row.conflicts_per_second), formatNumber(row.operations_per_second),
+  ]);
+  return createTable(["Table", "Key", "Conflicts/s", "Operations/s"], rows, { emptyText: "No row stands out." });
+}
+
 /** @param {SlowRequests} report */
 function createSlowRequestTable(report) {
   const rows = report.requests.slice(0, MAX_ROW_COUNT).map((request) => {
     const longest = request.stages.reduce((first, second) => (second.ms > first.ms ? second : first));
+    const rowNames = request.rows?.map((row) => (row.key || row.key_base64 ? `${row.table} ${formatKey(row)}` : row.table));
     return [
       formatTime(Date.parse(request.time)), formatMillis(request.total_ms), request.kind, request.address ?? "-",
-      createText(request.user || "-"), request.result, `${longest.name}, ${formatMillis(longest.ms)}`,
+      createText(request.user || "-"), request.result, `${longest.name}, ${formatMillis(longest.ms)}`, createText(rowNames?.join(", ") ?? "-"),
     ];
   });
-  return createTable(["Time", "Total", "Kind", "Address", "User", "Result", "Longest stage"], rows);
+  return createTable(["Time", "Total", "Kind", "Address", "User", "Result", "Longest stage", "Rows"], rows);
 }
 
 /** @param {ClientList} report */

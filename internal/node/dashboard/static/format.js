@@ -24,3 +24,12 @@ export function formatMillis(millis) {
 export function formatShare(share) {
   return `${(Math.floor(share * 1e4 + 1e-6) / 100).toLocaleString()}%`;
 }
+
+/**
+ * Quotes a key, and escapes the characters that are invisible or reorder the text around them.
+ * @param {RowName} row
+ */
+export function formatKey(row) {
+  if (row.key_base64) return `base64:${row.key_base64}`;
+  return JSON.stringify(row.key ?? "").replace(/\p{C}/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+}

@@ -3,11 +3,11 @@ import { createElement, createTable, createText, getElement, getSelect, updateCh
 import { formatMillis, formatNumber, formatShare, formatTime } from "./format.js";
 import { computeRate, computeStrictShare, findEntry, findStats } from "./timeline.js";
 
-const MAX_EVENT_ROW_COUNT = 200;
+const EVENT_PAGE_LENGTH = 200;
 const MIN_RANGE_SECONDS = 60;
 const MARKED_KINDS = ["leader", "fence", "loss"];
 /** @type {Record<string, string>} */
-const EVENT_SEVERITIES = { degrade: "warning", restore: "good", outage: "bad", fence: "bad", loss: "bad" };
+const EVENT_SEVERITIES = { degrade: "warning", restore: "good", node: "warning", outage: "bad", fence: "bad", loss: "bad" };
 
 /** Draws the time charts and the event log. */
 export class HistoryView {
@@ -15,6 +15,7 @@ export class HistoryView {
   #charts;
   /** @type {[number, number] | undefined} */
   #zoomRange;
+  #maxEventRowCount = EVENT_PAGE_LENGTH;
   /** A rule's index selects its color. */
   #rules = ["ALL CLUSTER", "MAJORITY CLUSTER", "ASYNC"];
 
@@ -32,6 +33,10 @@ export class HistoryView {
     getElement("reset-zoom").addEventListener("click", () => this.#setZoom(undefined));
     getElement("subject").addEventListener("change", () => this.render());
     getElement("event-kind").addEventListener("change", () => this.render());
+    getElement("more-events").addEventListener("click", () => {
+      this.#maxEventRowCount += EVENT_PAGE_LENGTH;
+      this.render();
+    });
   }
 
   render() {
@@ -41,7 +46,7 @@ export class HistoryView {
     for (const name of listNames(samples, "tables")) subjects.set(`tables:${name}`, `Table ${name}`);
     updateOptions(getSelect("subject"), subjects);
     const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-    updateChildren(getElement("history-note"), `Times in ${zone}. Drag to zoom. A gap means no leader, or no data from it.`);
+    updateChildren(getElement("history-note"), `Times in ${zone}. Drag to zoom, or use the keys ←, → and +. Red is an outage, and a gap has no data.`);
     this.#renderCharts();
     this.#renderEvents();
   }
@@ -62,7 +67,7 @@ export class HistoryView {
   }
 
   #renderCharts() {
-    const { samples, events } = this.#timeline;
+    const { samples, events, outages } = this.#timeline;
     const points = this.#timeline.listPoints();
     /** @type {(label: string, index: number, getValue: (sample: Sample) => number | null | undefined) => Line} */
     const createLine = (label, index, getValue) => ({
@@ -84,7 +89,10 @@ export class HistoryView {
       createSubjectLine("First step", 0, (stats, sample) => computeRate(sample, stats.count - (stats.degraded_count ?? 0))),
       createSubjectLine("Degraded", 1, (stats, sample) => computeRate(sample, stats.degraded_count ?? 0)),
     ];
-    const markers = events.filter((event) => MARKED_KINDS.includes(event.kind)).map((event) => ({ x: event.unix_ms / 1000, label: "" }));
+    const markers = [
+      ...events.filter((event) => MARKED_KINDS.includes(event.kind)).map((event) => ({ x: event.unix_ms / 1000, label: "" })),
+      ...outages.map((outage) => ({ x: outage.unix_ms / 1000, endX: this.#timeline.getEndMillis(outage) / 1000, label: "" })),
+    ];
     const drawLines = (/** @type {Chart} */ chart, /** @type {Line[]} */ lines) =>
       chart.setData(this.#getRange(), points.map((point) => point.time), lines, markers);
     drawLines(this.#charts.rate, ruleLines.length > 0 ? ruleLines : stepLines);
@@ -96,16 +104,27 @@ export class HistoryView {
   #renderEvents() {
     const kinds = getSelect("event-kind").value;
     const [start, end] = this.#zoomRange ?? [-Infinity, Infinity];
-    const events = this.#timeline.events
-      .filter((event) => (!kinds || kinds.includes(event.kind)) && event.unix_ms >= start * 1000 && event.unix_ms <= end * 1000)
-      .slice(-MAX_EVENT_ROW_COUNT)
-      .reverse();
+    const selected = this.#timeline.listEntries().filter(
+      (event) => (!kinds || kinds.split(" ").includes(event.kind)) && this.#timeline.getEndMillis(event) >= start * 1000 && event.unix_ms <= end * 1000,
+    );
+    const events = selected.slice(-this.#maxEventRowCount).reverse();
+    const isTruncated = events.length < selected.length;
+    updateChildren(getElement("event-count"), isTruncated ? `The newest ${events.length.toLocaleString()} of ${selected.length.toLocaleString()}` : "");
+    getElement("more-events").hidden = !isTruncated;
     const rows = events.map((event) => [
-      formatTime(event.unix_ms), createElement("span", EVENT_SEVERITIES[event.kind] ?? "", event.kind), createText(event.message),
+      createEventTime(event), createElement("span", event.recovery ? "good" : (EVENT_SEVERITIES[event.kind] ?? ""), event.kind), createText(event.message),
     ]);
     const emptyText = this.#zoomRange ? "None in the zoomed range." : "None.";
     updateChildren(getElement("events"), createTable(["Time", "Kind", "Event"], rows, { keys: events.map((event) => event.id), emptyText }));
   }
+}
+
+/** @param {ClusterEvent} event */
+function createEventTime(event) {
+  const time = createElement("span", "", formatTime(event.unix_ms));
+  if (event.ongoing) time.append(createElement("div", "bad", "ongoing"));
+  else if (event.end_unix_ms) time.append(createElement("div", "muted", `to ${formatTime(event.end_unix_ms)}`));
+  return time;
 }
 
 /**

@@ -2,6 +2,7 @@ import { startAdvice } from "./advice.js";
 import { startClientReports } from "./clients.js";
 import { getElement, updateChildren } from "./dom.js";
 import { HistoryView } from "./history.js";
+import { startIndexes } from "./indexes.js";
 import { fetchStatus, getMessage, LoginError, runAdmin, startPolling } from "./requests.js";
 import { renderFigures, renderHealth, renderOtherNodes, renderStatus } from "./sections.js";
 import { Timeline } from "./timeline.js";
@@ -58,6 +59,7 @@ async function refreshStatus() {
   if (isFirst) {
     startPolling(POLL_INTERVAL_MS, refreshHistory);
     startAdvice();
+    startIndexes();
     startClientReports();
   }
 }

@@ -55,7 +55,7 @@ export function renderHealth(text, severity) {
  * @param {ClusterStatus | undefined} status
  */
 export function renderOtherNodes(status) {
-  const nodes = status?.nodes.filter((node) => node.role === "data" && node.http_address && node.name !== status.answered_by) ?? [];
+  const nodes = status?.nodes.filter((node) => node.role !== "witness" && node.http_address && node.name !== status.answered_by) ?? [];
   const links = nodes.map((node) => Object.assign(createElement("a", "", node.name), { href: `${location.protocol}//${node.http_address}/` }));
   updateChildren(getElement("other-nodes"), "Another node may know more:", ...links.flatMap((link) => [" ", link]));
   getElement("other-nodes").hidden = links.length === 0;
@@ -125,13 +125,20 @@ function formatLag(node) {
   return node.lag_ms > 0 ? `≥ ${formatMillis(node.lag_ms)}` : UNKNOWN;
 }
 
+/** @param {NodeStatus} node */
+function formatPanelTitle(node) {
+  if (node.role === "witness") return "Witness";
+  return `${node.role === "read_replica" ? "Read replicas of group" : "Group"} ${node.group}`;
+}
+
 /** @param {ClusterStatus} status */
 function renderGroups(status) {
-  const groups = Map.groupBy(status.nodes, (node) => (node.role === "witness" ? "Witness" : `Group ${node.group}`));
+  const groups = Map.groupBy(status.nodes, formatPanelTitle);
   const panels = [...groups].map(([title, nodes]) => {
     const rows = nodes.map((node) => {
       const severity = isHealthy(node) ? "good" : node.state === "unreachable" && !status.state_unknown ? "bad" : "warning";
       let state = node.state.replace("_", " ") + (node.membership ? `, ${node.membership}` : "");
+      if (node.source) state += ` from ${node.source}`;
       if (status.state_unknown && node.state === "unreachable") state += ` from ${status.answered_by}`;
       return [createText(node.name), createElement(node.state === "leader" ? "strong" : "span", severity, state), formatLag(node)];
     });

@@ -3,7 +3,8 @@ const RETENTION_MS = 3_600_000;
 const MIN_GAP_MS = 300;
 // A sample reaches another node within two intervals of 2 s.
 const MAX_CURRENT_AGE_MS = 7000;
-const MAX_EVENT_COUNT = 2000;
+// A node keeps fewer events than this.
+const MAX_EVENT_COUNT = 20_000;
 
 /** The page's copy of the history. */
 export class Timeline {
@@ -12,6 +13,8 @@ export class Timeline {
   samples = [];
   /** @type {ClusterEvent[]} */
   events = [];
+  /** @type {ClusterEvent[]} */
+  outages = [];
   #clockOffset = 0;
 
   /** @param {HistoryPage} page */
@@ -23,6 +26,20 @@ export class Timeline {
     // Several nodes may report one event.
     const reports = Map.groupBy(sortByTime(page.complete ? page.events : [...this.events, ...page.events]), (event) => event.id);
     this.events = [...reports.values()].map(([earliest]) => earliest).slice(-MAX_EVENT_COUNT);
+    this.outages = page.outages;
+  }
+
+  /** Returns the events and the outages, oldest first. */
+  listEntries() {
+    return sortByTime([...this.events, ...this.outages]);
+  }
+
+  /**
+   * Returns the end of an outage, which is the present while it lasts, or the time of another event.
+   * @param {ClusterEvent} event
+   */
+  getEndMillis(event) {
+    return event.ongoing ? this.getTime() : (event.end_unix_ms ?? event.unix_ms);
   }
 
   /** Returns the cluster's time in Unix milliseconds, since the browser's clock may be wrong. */
