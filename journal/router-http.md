@@ -13,4 +13,15 @@
 
 A second listener for the API was the alternative. It would need no change of the gate, but another flag, port and takeover socket.
 
-**Not built.** An HTTP connection does not move in a takeover, because the state of Go's HTTP server cannot be exported. The old process answers its requests, and closes it.
+## In a takeover
+
+The first version called `Shutdown` on the old server. That closed the idle connections and those in the gate, so a request that crossed the close got no reply. Most libraries do not repeat a `POST`.
+
+| Option | Verdict |
+|---|---|
+| Pass each idle socket to the successor, as for RESP | Not built. `net/http` may have buffered a part of the next request, and exports no such state. A TLS connection would need the relay, for as long as the client keeps it |
+| The old process proxies requests to the new one | Not built. The new one would see the wrong client address, in its limits and in the audit log |
+| **The old process answers one more request of each connection, with `Connection: close`** | Chosen. It is HTTP's own way to move a client, needs no message between the processes, and works with TLS |
+
+The old process closes only its copy of the listener, and its gate delivers the connections that it already has. The cost is that the process, with its memory, stays for up to 2 minutes if a client keeps an idle connection.
+`quorate fault replace` waits for that too. SIGTERM ends the wait as it ends any router.

@@ -26,6 +26,8 @@ const (
 	httpRequestTimeout                 = 10 * time.Second
 	// deniedRequestTimeout is how long a request without a valid login may go on sending its body.
 	deniedRequestTimeout = time.Second
+	// httpRetirementTimeout lets a connection be idle for its whole time, and then wait for a page of the feed.
+	httpRetirementTimeout = httpapi.IdleTimeout + time.Minute
 )
 
 var (
@@ -112,6 +114,10 @@ type httpServer struct {
 	listener *clientlistener.Listener
 	// servesAPI is set once a contact gap discards the listener's connections.
 	servesAPI atomic.Bool
+	// isRetiring makes every reply the last of its connection.
+	isRetiring atomic.Bool
+	// activity counts the accepting goroutine and the server's connections.
+	activity sync.WaitGroup
 }
 
 // newHTTPServer returns nil if socket is.
@@ -133,6 +139,15 @@ func (r *Router) newHTTPServer(socket *net.TCPListener, limits *clientlistener.L
 		}
 	}), r.logger)
 	s.server.ConnContext = newHTTPConnectionContext
+	s.server.ConnState = func(_ net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			s.activity.Add(1)
+		case http.StateClosed, http.StateHijacked:
+			s.activity.Done()
+		default:
+		}
+	}
 	return s
 }
 
@@ -164,7 +179,9 @@ func (s *httpServer) reviewLogin(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	c.turn.Release()
-	writer.Header().Del("Connection")
+	if !s.isRetiring.Load() {
+		writer.Header().Del("Connection")
+	}
 	return nil
 }
 
@@ -184,12 +201,12 @@ func (s *httpServer) start(config *tls.Config) {
 	if config != nil {
 		listener = tls.NewListener(listener, config)
 	}
-	go func() {
+	s.activity.Go(func() {
 		err := s.server.Serve(clientlistener.NewRequestGate(listener, maxRequestBytes, httpRequestTimeout))
-		if !errors.Is(err, http.ErrServerClosed) {
+		if !errors.Is(err, http.ErrServerClosed) && !s.isRetiring.Load() {
 			s.router.logger.Error("the HTTP server has stopped", "error", err)
 		}
-	}()
+	})
 }
 
 // enableAPI does for HTTP what listenForClients does. The socket has been open before the router had a contact, so its
@@ -205,6 +222,31 @@ func (s *httpServer) enableAPI(previous *predecessor) {
 		}
 		s.servesAPI.Store(true)
 	})
+}
+
+// retire leaves new connections to a successor. An open one cannot move, because neither net/http nor crypto/tls exports
+// its state, and closing it could cross a request. So it ends with its next reply, whose "Connection: close" makes the
+// client dial again, or at its usual timeout. The result waits for the last, or until ctx ends and stopAccepting is done.
+func (s *httpServer) retire() (wait func(ctx context.Context)) {
+	if s == nil {
+		return func(context.Context) {}
+	}
+	s.isRetiring.Store(true)
+	startShutdown := s.router.service.DetachHTTP()
+	_ = s.listener.Close() // The successor's duplicate stays open.
+	return func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, httpRetirementTimeout)
+		go func() {
+			defer cancel()
+			s.activity.Wait()
+		}()
+		select {
+		case <-ctx.Done():
+		case <-s.router.service.GetAbortContext().Done(): // The export of the RESP connections has timed out.
+		}
+		startShutdown()
+		s.stopAccepting()()
+	}
 }
 
 // stopAccepting closes the idle connections, and each other one after its reply. The result waits for the last, for at

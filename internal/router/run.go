@@ -29,7 +29,7 @@ const (
 )
 
 // Run serves until ctx ends, and then answers the commands that it has read. If another process takes over, it returns
-// once the TLS connections that it has accepted have ended.
+// once the HTTP and TLS connections that it has accepted have ended.
 func Run(ctx context.Context, options Options) error {
 	relayContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
@@ -94,6 +94,7 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 	listener.DefersOpen = serverTLS != nil
 	r.isServing.Store(true)
 	r.logger.Info("serving", "address", options.ListenAddress, "cluster_id", r.dialer.pin.GetID())
+	stopContext := ctx // The new ctx also ends with the listener.
 	ctx, stop := context.WithCancel(ctx)
 	served := make(chan error, 1)
 	go func() {
@@ -116,11 +117,10 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 		return err
 	}
 	r.logger.Info("passing the clients to another router", "pid", successor.PeerPID)
+	defer web.retire()(stopContext)
 	if options.OnTakeover != nil {
 		options.OnTakeover(successor.PeerPID)
 	}
-	defer web.stopAccepting()()
-	sockets.http = nil // The server closes it.
 	sockets.close()
 	err = <-served
 	r.exportConnections(successor, relay)

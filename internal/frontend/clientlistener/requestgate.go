@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -70,13 +71,18 @@ func (g *RequestGate) Close() error {
 	return g.Listener.Close()
 }
 
-// acceptConnections leaves the backoff after an error to the caller of Accept.
+// acceptConnections leaves the backoff after an error to the caller of Accept. If only the inner listener is closed,
+// Accept reports that after the connections that are in the gate.
 func (g *RequestGate) acceptConnections() {
+	var admissions sync.WaitGroup
 	for {
 		connection, err := g.Listener.Accept()
 		if err == nil {
-			go g.admitConnection(connection)
+			admissions.Go(func() { g.admitConnection(connection) })
 			continue
+		}
+		if errors.Is(err, net.ErrClosed) {
+			admissions.Wait()
 		}
 		select {
 		case g.failures <- err:

@@ -14,15 +14,16 @@ import (
 )
 
 const (
-	headerTimeout  = 10 * time.Second
-	idleTimeout    = 2 * time.Minute
+	headerTimeout = 10 * time.Second
+	// IdleTimeout is how long a connection stays open between two requests.
+	IdleTimeout    = 2 * time.Minute
 	maxHeaderBytes = 16 << 10
 )
 
 // NewServer returns a server that bounds what an unauthenticated client can make it hold or log.
 func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{
-		Handler: handler, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler: handler, ReadHeaderTimeout: headerTimeout, IdleTimeout: IdleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(loglimit.New(logger).Handler(), slog.LevelInfo),
 	}
 }

@@ -3,12 +3,17 @@ package service
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // lifetime holds the two phases of a shutdown, which all protocols share.
 type lifetime struct {
 	shutdownContext, abortContext context.Context
 	startShutdown, abortCalls     context.CancelFunc
+	// httpContext ends with shutdownContext, unless isHTTPDetached is set.
+	httpContext    context.Context
+	stopHTTP       context.CancelFunc
+	isHTTPDetached atomic.Bool
 
 	mutex sync.Mutex
 	// requestCount counts the requests between BeginRequest and EndRequest.
@@ -19,11 +24,23 @@ func newLifetime() *lifetime {
 	l := new(lifetime)
 	l.shutdownContext, l.startShutdown = context.WithCancel(context.Background())
 	l.abortContext, l.abortCalls = context.WithCancel(context.Background())
+	l.httpContext, l.stopHTTP = context.WithCancel(context.Background())
 	return l
 }
 
 // StartShutdown ends GetShutdownContext. The requests that have begun still get their replies.
-func (s *Service) StartShutdown() { s.lifetime.startShutdown() }
+func (s *Service) StartShutdown() {
+	if !s.lifetime.isHTTPDetached.Load() {
+		s.lifetime.stopHTTP()
+	}
+	s.lifetime.startShutdown()
+}
+
+// DetachHTTP exempts HTTP requests from StartShutdown. Their shutdown starts at the call of the result instead.
+func (s *Service) DetachHTTP() (startShutdown func()) {
+	s.lifetime.isHTTPDetached.Store(true)
+	return s.lifetime.stopHTTP
+}
 
 // AbortCalls ends GetAbortContext, and with it every wait for the loop.
 func (s *Service) AbortCalls() { s.lifetime.abortCalls() }
@@ -39,7 +56,7 @@ func (s *Service) GetAbortContext() context.Context { return s.lifetime.abortCon
 func (s *Service) BeginRequest() error {
 	s.lifetime.mutex.Lock()
 	defer s.lifetime.mutex.Unlock()
-	if s.lifetime.shutdownContext.Err() != nil {
+	if s.lifetime.httpContext.Err() != nil {
 		return ErrConnectionClosing
 	}
 	s.lifetime.requestCount++
@@ -57,7 +74,7 @@ func (s *Service) EndRequest() {
 // minutes, so the context ends when the shutdown starts, like that of a node's RESP connection.
 func (s *Service) NewHookContext(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(parent)
-	stop := context.AfterFunc(s.lifetime.shutdownContext, cancel)
+	stop := context.AfterFunc(s.lifetime.httpContext, cancel)
 	return ctx, func() {
 		stop()
 		cancel()
