@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"fmt"
 	"strings"
 	"time"
 
@@ -38,11 +37,11 @@ func (w *MemberWatch) ObserveView(store *Store, now host.Time, view *metadata.Vi
 	for _, member := range view.State.Members {
 		last := lastReports[member.Name]
 		isListedAsSilent := last != nil && strings.HasPrefix(last.Key, silentKeyPrefix)
-		addEvent := func(keyPrefix, format string, age time.Duration) {
+		addEvent := func(keyPrefix, text string, age time.Duration) {
 			event := api.ClusterEvent{
 				ID: keyPrefix + member.Name + " " + newToken(), UnixMillis: store.readTime().Add(-age).UnixMilli(),
 				Kind: api.EventNode, Epoch: w.epoch, IsRecovery: isListedAsSilent,
-				Message: fmt.Sprintf(format, member.Name, view.State.GetNodeName(view.Self)),
+				Message: member.Name + text,
 			}
 			if last != nil {
 				event.UnixMillis = max(event.UnixMillis, last.UnixMillis+1)
@@ -53,7 +52,7 @@ func (w *MemberWatch) ObserveView(store *Store, now host.Time, view *metadata.Vi
 		case view.AnsweringNodes.Contains(member.ID) || member.ID == view.Self:
 			w.answeredAt[member.Name] = now
 			if isListedAsSilent {
-				addEvent(answeringKeyPrefix, "%s answers again, as the leader %s reports", 0)
+				addEvent(answeringKeyPrefix, " answers again", 0)
 			}
 		case !isListedAsSilent && now-w.leasedSince >= metadata.AnswerTimeout:
 			silentSince := w.leasedSince
@@ -62,7 +61,7 @@ func (w *MemberWatch) ObserveView(store *Store, now host.Time, view *metadata.Vi
 			} else if member.IsBeingAdded() {
 				continue
 			}
-			addEvent(silentKeyPrefix, "%s does not answer the leader %s: it is down, paused or cut off", now-silentSince)
+			addEvent(silentKeyPrefix, " does not answer the leader: it is down, paused or cut off", now-silentSince)
 			delete(w.answeredAt, member.Name)
 		}
 	}

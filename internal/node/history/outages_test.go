@@ -87,6 +87,6 @@ func TestSilentMemberIsListedOnceAcrossLeaders(t *testing.T) {
 	observeUntil(40*time.Second, false)
 	observeUntil(50*time.Second, true)
 	require.Equal(t, []string{
-		"20s a2 does not answer the leader a1: it is down, paused or cut off", "40.25s a2 answers again, as the leader a1 reports",
+		"20s a2 does not answer the leader: it is down, paused or cut off", "40.25s a2 answers again",
 	}, formatEvents(store))
 }

@@ -6,6 +6,8 @@ import { computeRate, computeStrictShare, findStats } from "./timeline.js";
 const HEALTHY_STATES = ["leader", "streaming", "witness"];
 const STATS_HEADINGS = ["Writes/s", "First step", "p50", "p99"];
 const UNKNOWN = "unknown";
+// An epoch has up to 12 digits, which fit a tile only in a smaller font.
+const MAX_LARGE_FIGURE_LENGTH = 8;
 
 /**
  * @param {ClusterStatus} status
@@ -112,9 +114,10 @@ function renderSummary(status, sample) {
     ["Writes at risk", formatCount(status.at_risk_count), status.at_risk_count > 0 ? "warning" : ""],
     ["Commit index", formatCount(status.commit_index)],
   ];
-  const panels = figures.map(([name, value, severity = ""]) =>
-    createElement("div", "panel", createElement("dt", "", name), createElement("dd", value === UNKNOWN ? "muted" : severity, value)),
-  );
+  const panels = figures.map(([name, value, severity = ""]) => {
+    const className = value === UNKNOWN ? "muted" : value.length > MAX_LARGE_FIGURE_LENGTH ? `${severity} long` : severity;
+    return createElement("div", "panel", createElement("dt", "", name), createElement("dd", className, value));
+  });
   updateChildren(getElement("summary"), ...panels);
 }
 
