@@ -93,7 +93,7 @@ func (w *writeBuffer) prefetchRows(reads []coldRead) {
 			word, _ := filter.findBits(reads[i].hash)
 			cpucache.Prefetch(word)
 		}
-		w.cache.rows.prefetchBucket(reads[i].hash)
+		w.cache.prefetchRow(reads[i].hash, reads[i].key)
 	}
 }
 
@@ -103,8 +103,9 @@ const maxParallelSearchCount = 16
 // loadRows reads together the rows that the record index knows, and asks Pebble for the others meanwhile. It caches all.
 // The caller loaded the cache's epoch before it searched the write buffer.
 //
-// A search of Pebble makes up to three disk reads in series, and cannot start one without waiting for it. So each search
-// has a goroutine, and a batch takes as long as its slowest row, however few of its rows have a slot.
+// A search of Pebble makes up to three disk reads in series, and cannot start one without waiting for it. So the searches
+// have a goroutine each, and a batch takes about as long however few of its rows have a slot. The caller makes the first,
+// which is usually the only one, because growing a new goroutine's stack adds a quarter to its CPU time.
 func (w *writeBuffer) loadRows(epoch uint64, reads []coldRead) error {
 	if len(reads) == 0 {
 		return nil
@@ -119,21 +120,22 @@ func (w *writeBuffer) loadRows(epoch uint64, reads []coldRead) error {
 		w.unindexedReadCount.Add(1)
 		return w.base.get(reads[offset].key, func(row []byte) error { return finishRead(offset, row) })
 	}
-	lookups := make([]valuelog.Lookup, len(reads))
+	var searches errgroup.Group
+	searches.SetLimit(maxParallelSearchCount - 1)
+	lookups, ownOffset := make([]valuelog.Lookup, len(reads)), -1
 	for i, read := range reads {
 		lookups[i] = valuelog.Lookup{ID: w.filter.records.findRecord(read.hash, read.key, w.separated.log), Key: read.key}
-	}
-	if len(reads) == 1 && lookups[0].ID == 0 {
-		return searchPebble(0)
-	}
-	var searches errgroup.Group
-	searches.SetLimit(maxParallelSearchCount)
-	for i := range lookups {
-		if lookups[i].ID == 0 {
+		if lookups[i].ID == 0 && ownOffset < 0 {
+			ownOffset = i
+		} else if lookups[i].ID == 0 {
 			searches.Go(func() error { return searchPebble(i) })
 		}
 	}
-	err := cmp.Or(w.separated.readRecords(lookups, finishRead), searches.Wait())
+	err := w.separated.readRecords(lookups, finishRead)
+	if err == nil && ownOffset >= 0 {
+		err = searchPebble(ownOffset)
+	}
+	err = cmp.Or(err, searches.Wait())
 	for i := 0; i < len(reads) && err == nil; i++ {
 		if lookups[i].ID != 0 && !reads[i].value.Found { // The slot was another key's.
 			err = searchPebble(i)

@@ -11,8 +11,6 @@ import (
 
 const (
 	ringShardCount = 16
-	// ringBytesPerBucket gives the index one slot for every 128 bytes of the cache.
-	ringBytesPerBucket = 1 << 10
 	// An entry is: key size u32 | value size u32 | key | value, padded to a multiple of the header's size.
 	ringHeaderBytes = 8
 	// A slot has ringTagBits of the hash, below an entry's position in units of ringHeaderBytes.
@@ -38,17 +36,20 @@ type ringShard struct {
 	buckets []ringBucket
 	ring    []byte
 	// end is the position of the next entry. The entries from end-len(ring) are intact. It starts above 0.
-	end       uint64
-	byteCount int
+	end                   uint64
+	byteCount, indexBytes int
 	// prefetchedBuckets is buckets, for use without mutex.
 	prefetchedBuckets atomic.Pointer[[]ringBucket]
 	_                 [cacheLineBytes]byte
 }
 
-func newRingCache(byteCount int64) *ringCache {
+// newRingCache gives the index one slot for every entryBytes of the cache.
+func newRingCache(byteCount int64, entryBytes int) *ringCache {
 	created := new(ringCache)
 	for i := range created.shards {
-		created.shards[i].byteCount = max(int(byteCount)/ringShardCount, minRingShardBytes) &^ (pageBytes - 1)
+		s := &created.shards[i]
+		s.byteCount = max(int(byteCount)/ringShardCount, minRingShardBytes) &^ (pageBytes - 1)
+		s.indexBytes = s.byteCount / (entryBytes * len(ringBucket{})) * cacheLineBytes
 	}
 	return created
 }
@@ -77,6 +78,20 @@ func (s *ringShard) findSlot(hash uint64) (slot *uint64, hasTag bool) {
 	return &bucket[oldest], false
 }
 
+// findEntry returns the ring from the entry with the tag of hash on, or nil.
+func (s *ringShard) findEntry(hash uint64) []byte {
+	slot, hasTag := s.findSlot(hash)
+	position := *slot >> ringTagBits * ringHeaderBytes
+	if !hasTag || position+uint64(len(s.ring)) < s.end {
+		return nil
+	}
+	return s.ring[position%uint64(len(s.ring)):]
+}
+
+func getEntrySize(keySize, valueSize int) int {
+	return (ringHeaderBytes + keySize + valueSize + ringHeaderBytes - 1) &^ (ringHeaderBytes - 1)
+}
+
 // appendValue appends the value of key, whose hashKey is hash, to buffer.
 func (c *ringCache) appendValue(buffer []byte, hash uint64, key []byte) (result []byte, isFound bool) {
 	s := c.getShard(hash)
@@ -85,12 +100,10 @@ func (c *ringCache) appendValue(buffer []byte, hash uint64, key []byte) (result 
 	if s.memory == nil {
 		return buffer, false
 	}
-	slot, hasTag := s.findSlot(hash)
-	position := *slot >> ringTagBits * ringHeaderBytes
-	if !hasTag || position+uint64(len(s.ring)) < s.end {
+	stored := s.findEntry(hash)
+	if stored == nil {
 		return buffer, false
 	}
-	stored := s.ring[position%uint64(len(s.ring)):]
 	keySize := binary.LittleEndian.Uint32(stored)
 	valueSize := binary.LittleEndian.Uint32(stored[4:])
 	if !bytes.Equal(stored[ringHeaderBytes:][:keySize], key) {
@@ -111,27 +124,37 @@ func (c *ringCache) setValue(hash uint64, key, value []byte, isCurrent func() bo
 	if s.memory == nil {
 		s.mapShard()
 	}
-	size := uint64(ringHeaderBytes+len(key)+len(value)+ringHeaderBytes-1) &^ (ringHeaderBytes - 1)
+	// A counter changes in every drain. Its copies would evict all other rows, so a small entry is replaced in place.
+	size, stored := getEntrySize(len(key), len(value)), []byte(nil)
+	if len(value) < minSeparatedValueBytes {
+		stored = s.findEntry(hash)
+	}
+	if stored == nil || getEntrySize(int(binary.LittleEndian.Uint32(stored)), int(binary.LittleEndian.Uint32(stored[4:]))) != size {
+		stored = s.appendEntry(hash, uint64(size))
+	}
+	binary.LittleEndian.PutUint32(stored, uint32(len(key)))
+	binary.LittleEndian.PutUint32(stored[4:], uint32(len(value)))
+	copy(stored[ringHeaderBytes:], key)
+	copy(stored[ringHeaderBytes+len(key):], value)
+}
+
+// appendEntry returns the ring from a new entry of size bytes on, and gives that the slot of hash.
+func (s *ringShard) appendEntry(hash, size uint64) []byte {
 	offset := s.end % uint64(len(s.ring))
 	if remaining := uint64(len(s.ring)) - offset; size > remaining {
 		s.end += remaining
 		offset = 0
 	}
-	stored := s.ring[offset:]
-	binary.LittleEndian.PutUint32(stored, uint32(len(key)))
-	binary.LittleEndian.PutUint32(stored[4:], uint32(len(value)))
-	copy(stored[ringHeaderBytes:], key)
-	copy(stored[ringHeaderBytes+len(key):], value)
 	slot, _ := s.findSlot(hash)
 	*slot = s.end/ringHeaderBytes<<ringTagBits | hash&ringTagMask
 	s.end += size
+	return s.ring[offset:]
 }
 
 func (s *ringShard) mapShard() {
-	indexBytes := s.byteCount / ringBytesPerBucket * cacheLineBytes
 	s.memory = mapMemory(s.byteCount)
-	s.buckets = castTable[ringBucket](s.memory[:indexBytes])
-	s.ring = s.memory[indexBytes:]
+	s.buckets = castTable[ringBucket](s.memory[:s.indexBytes])
+	s.ring = s.memory[s.indexBytes:]
 	s.end = uint64(len(s.ring))
 	s.prefetchedBuckets.Store(new(s.buckets))
 }
@@ -145,13 +168,6 @@ func (c *ringCache) deleteKey(hash uint64) {
 	}
 	if slot, hasTag := s.findSlot(hash); hasTag {
 		*slot = 0
-	}
-}
-
-// prefetchKeys overlaps the cache misses of operations on hashes.
-func (c *ringCache) prefetchKeys(hashes []uint64) {
-	for _, hash := range hashes {
-		c.prefetchBucket(hash)
 	}
 }
 

@@ -16,19 +16,58 @@ var cacheBufferPool = sync.Pool{New: func() any { return new([maxCachedBytes]byt
 // A cached row is either current or hidden by a record in the write buffer. A drain updates the rows of its generation
 // while that still hides them. A read that found no record in the write buffer caches what Pebble returns, but only if
 // no drain has begun since before it looked: then any record of its key belongs to a later drain.
+//
+// Rows that are too small for the value log have their own memory. A miss costs them a search of Pebble, which is 20 times
+// the read of a record from the page cache, and the larger rows would evict them within a second.
 type rowCache struct {
-	rows      *ringCache
-	summaries summaryCache
+	// classes is indexed by getRowClass.
+	classes   [2]cachedClass
+	summaries cachedClass
 	// readTables has bit (table ID mod 64) set if the table was read since the last drain. Written rows
-	// of those tables enter the cache. cachedTables has the bit of every table that was ever cached.
-	readTables, cachedTables atomic.Uint64
+	// of those tables enter the cache.
+	readTables atomic.Uint64
 	// epoch changes when a drain begins.
 	epoch atomic.Uint64
 }
 
+// cachedClass holds the rows of one range of sizes.
+type cachedClass struct {
+	rows *ringCache
+	// tables has the getTableBit of every row that was ever added.
+	tables atomic.Uint64
+}
+
+func (c *cachedClass) mayContain(key []byte) bool { return c.tables.Load()&getTableBit(key) != 0 }
+
+// setValue is ringCache.setValue. A drain that begins after isCurrent has returned true sees the table's bit.
+func (c *cachedClass) setValue(hash uint64, key, value []byte, isCurrent func() bool) {
+	setBits(&c.tables, getTableBit(key))
+	c.rows.setValue(hash, key, value, isCurrent)
+}
+
+func (c *cachedClass) deleteKey(hash uint64, key []byte) {
+	if c.mayContain(key) {
+		c.rows.deleteKey(hash)
+	}
+}
+
 func newRowCache(maxBytes int64) *rowCache {
-	summaries := newRingCache(min(maxBytes, summaryCacheBytes))
-	return &rowCache{rows: newRingCache(maxBytes), summaries: summaryCache{rows: summaries}}
+	const smallEntryBytes, largeEntryBytes = 32, 128
+	return &rowCache{
+		classes: [...]cachedClass{
+			{rows: newRingCache(maxBytes/4, smallEntryBytes)}, {rows: newRingCache(maxBytes*3/4, largeEntryBytes)},
+		},
+		summaries: cachedClass{rows: newRingCache(min(maxBytes, summaryCacheBytes), largeEntryBytes)},
+	}
+}
+
+// getRowClass puts a deleted row, whose value is empty, with the large ones. The filter does not know that it is absent,
+// but it is rarely read again, and a table that deletes many would evict the small rows.
+func getRowClass(value []byte) int {
+	if len(value) > 0 && len(value) < minSeparatedValueBytes {
+		return 0
+	}
+	return 1
 }
 
 // getTableBit returns 0 for a key that is not a row.
@@ -43,56 +82,75 @@ func getTableBit(key []byte) uint64 {
 func (c *rowCache) getCached(hash uint64, key []byte, visit func(value []byte) error) (isCached bool, err error) {
 	buffer := cacheBufferPool.Get().(*[maxCachedBytes]byte)
 	defer cacheBufferPool.Put(buffer)
-	value, isCached := c.rows.appendValue(buffer[:0], hash, key)
+	var value []byte
+	for i := 0; i < len(c.classes) && !isCached; i++ {
+		if class := &c.classes[i]; class.mayContain(key) {
+			value, isCached = class.rows.appendValue(buffer[:0], hash, key)
+		}
+	}
 	if len(value) > 0 {
 		err = visit(value)
 	}
 	return isCached, err
 }
 
+func (c *rowCache) prefetchRow(hash uint64, key []byte) {
+	for i := range c.classes {
+		if class := &c.classes[i]; class.mayContain(key) {
+			class.rows.prefetchBucket(hash)
+		}
+	}
+}
+
 // addRow caches a row that was read from the disk. The caller loaded readEpoch before it searched the write buffer.
 func (c *rowCache) addRow(readEpoch, hash uint64, key, value []byte) {
 	isCurrent := func() bool { return readEpoch == c.epoch.Load() }
 	if len(value) > maxCachedBytes {
-		c.summaries.setRow(hash, key, value, isCurrent)
+		c.setSummary(hash, key, value, isCurrent)
 	} else {
-		setBits(&c.cachedTables, getTableBit(key))
-		c.rows.setValue(hash, key, value, isCurrent)
+		c.classes[getRowClass(value)].setValue(hash, key, value, isCurrent)
 	}
 }
 
 // cacheUpdate applies the records of one drain to the cache.
 type cacheUpdate struct {
-	cache                    *rowCache
-	readTables, cachedTables uint64
+	cache      *rowCache
+	readTables uint64
 }
 
 // beginUpdate is called once the drained generation is complete.
 func (c *rowCache) beginUpdate() *cacheUpdate {
 	c.epoch.Add(1)
-	readTables := c.readTables.Swap(0)
-	return &cacheUpdate{c, readTables, c.cachedTables.Or(readTables) | readTables}
+	return &cacheUpdate{c, c.readTables.Swap(0)}
 }
 
 // updateRows applies records of rows, whose keys have hashes.
 func (u *cacheUpdate) updateRows(source *arena, records run, hashes []uint64) {
-	rows := u.cache.rows
-	rows.prefetchKeys(hashes)
-	u.cache.summaries.rows.prefetchKeys(hashes)
+	c := u.cache
+	for i, r := range records {
+		c.prefetchRow(hashes[i], source.getKey(r))
+	}
 	for i, r := range records {
 		key := source.getKey(r)
 		value, _ := source.getValue(r)
-		u.cache.summaries.updateRow(hashes[i], key, value)
-		if getTableBit(key)&u.readTables != 0 && len(value) <= maxCachedBytes {
-			rows.setValue(hashes[i], key, value, nil)
-		} else if getTableBit(key)&u.cachedTables != 0 {
-			rows.deleteKey(hashes[i])
+		if c.summaries.deleteKey(hashes[i], key); len(value) > maxCachedBytes {
+			c.setSummary(hashes[i], key, value, nil)
+		}
+		isAdded := getTableBit(key)&u.readTables != 0 && len(value) <= maxCachedBytes
+		for class := range c.classes {
+			if isAdded && class == getRowClass(value) {
+				c.classes[class].setValue(hashes[i], key, value, nil)
+			} else {
+				c.classes[class].deleteKey(hashes[i], key)
+			}
 		}
 	}
 }
 
 // reset empties the cache and releases its memory. It runs in a drain, or after the last one.
 func (c *rowCache) reset() {
-	c.rows.reset()
+	for i := range c.classes {
+		c.classes[i].rows.reset()
+	}
 	c.summaries.rows.reset()
 }

@@ -3,7 +3,6 @@ package kvstore
 import (
 	"bytes"
 	"strconv"
-	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
@@ -17,41 +16,23 @@ import (
 // summaryCacheBytes holds about 250,000 summaries.
 const summaryCacheBytes = 32 << 20
 
-// summaryCache follows the invariant of its rowCache.
-type summaryCache struct {
-	rows *ringCache
-	// tables has the getTableBit of every summary that was ever added.
-	tables atomic.Uint64
-}
-
-// updateRow records the current state of a row, whose key has hash. row is nil for a delete.
-func (c *summaryCache) updateRow(hash uint64, key, row []byte) {
-	if c.tables.Load()&getTableBit(key) != 0 {
-		c.rows.deleteKey(hash)
-	}
-	if len(row) > maxCachedBytes {
-		c.setRow(hash, key, row, nil)
-	}
-}
-
-// setRow stores the summary of a valid row. It stores nothing if isCurrent, which may be nil, returns false.
-func (c *summaryCache) setRow(hash uint64, key, row []byte, isCurrent func() bool) {
+// setSummary stores the summary of a valid row. It stores nothing if isCurrent, which may be nil, returns false.
+func (c *rowCache) setSummary(hash uint64, key, row []byte, isCurrent func() bool) {
 	value, err := decodeRow(row)
 	if err != nil {
 		return // A read reports it.
 	}
-	setBits(&c.tables, getTableBit(key))
 	summary := appendRowHeader(nil, value.Version, value.ExpiresAt)
 	summary = wire.AppendUint(summary, uint64(storedvalue.GetSize(value.Data)))
-	c.rows.setValue(hash, key, appendCounter(summary, value.Data), isCurrent)
+	c.summaries.setValue(hash, key, appendCounter(summary, value.Data), isCurrent)
 }
 
 // readSummary returns a row as options select it. Found is false if no summary is enough for that.
-func (c *summaryCache) readSummary(hash uint64, key []byte, options storedvalue.ReadOptions) storedvalue.Value {
-	if c.tables.Load()&getTableBit(key) == 0 {
+func (c *rowCache) readSummary(hash uint64, key []byte, options storedvalue.ReadOptions) storedvalue.Value {
+	if !c.summaries.mayContain(key) {
 		return storedvalue.Value{}
 	}
-	summary, isFound := c.rows.appendValue(nil, hash, key)
+	summary, isFound := c.summaries.rows.appendValue(nil, hash, key)
 	if !isFound {
 		return storedvalue.Value{}
 	}
