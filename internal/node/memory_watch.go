@@ -16,6 +16,10 @@ const memoryPollInterval = 50 * time.Millisecond
 // watchMemory tells the engine how much of the memory budget is in use, and whether the store is cold.
 func (i *instance) watchMemory() {
 	d, gauge := i.data, memory.Gauge{TotalBytes: i.node.options.Memory.TotalBytes}
+	if d != nil && gauge.TotalBytes > 0 && gauge.TotalBytes < memory.MinBytes {
+		i.node.logger.Warn("the node has less memory than it needs, and the kernel may kill it under load",
+			"budget_bytes", gauge.TotalBytes, "minimum_bytes", memory.MinBytes)
+	}
 	var reported api.MemoryState
 	for isDue := d != nil; isDue; isDue = sleep.For(i.ctx, memoryPollInterval) {
 		usedBytes, index := memory.MeasureUsedBytes(), d.store.GetIndexState()

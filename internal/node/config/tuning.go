@@ -195,7 +195,7 @@ func (t *Tuning) GetStoreOptions() kvstore.Options {
 	budget := t.GetMemoryBudget()
 	return kvstore.Options{
 		IndexBytes: budget.GetIndexBytes(), BlockCacheBytes: budget.BlockCacheBytes, RowCacheBytes: budget.RowCacheBytes,
-		WriteBufferBytes:   budget.WriteBufferBytes,
+		WriteBufferBytes: budget.WriteBufferBytes, MaxRequestFilterBytes: budget.GetStepBytes(), CanAllocate: budget.CanAllocate,
 		RequestIDRetention: t.RequestIDRetention.Duration, RequestIDMemoryBytes: budget.RequestIDBytes,
 	}
 }

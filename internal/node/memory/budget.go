@@ -8,6 +8,7 @@ package memory
 
 import (
 	"cmp"
+	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -37,7 +38,7 @@ const (
 // Budget holds the bounds in bytes. The zero value leaves every queue its full size.
 type Budget struct {
 	TotalBytes int64
-	// HeapBytes is the size at which the Go heap is collected, unless more than half of that is live.
+	// HeapBytes is for the queues on the Go heap, and its garbage.
 	HeapBytes                                        int64
 	BlockCacheBytes, RowCacheBytes, WriteBufferBytes int64
 	// RequestIDBytes keeps request IDs beyond their retention.
@@ -75,12 +76,12 @@ func (b Budget) ScaleQueue(fullBytes int) int {
 
 // GetHeapLimit returns Go's memory limit, for liveBytes of heap and otherBytes in use outside the Go runtime.
 //
-// It is HeapBytes, but well above the live heap. Under a fixed limit, a node whose queues are full would collect
-// continuously, just when it is short of CPU. The distance does not grow with the live heap, which includes the value log's
-// block indexes and, without cgo, the block cache. It shrinks before garbage would raise the api.MemoryLevel.
+// It is HeapBytes above the live heap, as far as the other consumers leave that unused: it shrinks before garbage would
+// raise the api.MemoryLevel. Under a fixed limit, a node whose queues are full would collect continuously, just when it is
+// short of CPU. The live heap also includes the value log's block indexes and, without cgo, the block cache.
 func (b Budget) GetHeapLimit(liveBytes, otherBytes int64) int64 {
 	availableBytes := b.TotalBytes*(levelPercents[api.MemoryLow]-hysteresisPercent)/100 - otherBytes
-	return max(min(max(b.HeapBytes, liveBytes+b.HeapBytes/2), availableBytes), liveBytes+b.HeapBytes/8)
+	return max(min(liveBytes+b.HeapBytes, availableBytes), liveBytes+b.HeapBytes/8)
 }
 
 // GetIndexBytes returns what the other consumers leave for the structures that grow with the number of rows. Settings
@@ -91,4 +92,19 @@ func (b Budget) GetIndexBytes() int64 {
 
 func (b Budget) sumFixedBytes() int64 {
 	return b.HeapBytes + b.BlockCacheBytes + b.RowCacheBytes + writeBufferCount*b.WriteBufferBytes + b.RequestIDBytes
+}
+
+// GetStepBytes bounds an allocation that cannot be refused. It is a quarter of what api.MemoryCritical leaves.
+func (b Budget) GetStepBytes() int64 {
+	return b.TotalBytes * (100 - levelPercents[api.MemoryCritical]) / 100 / 4
+}
+
+// CanAllocate reports whether byteCount more stay below api.MemoryExhausted. It frees the heap's garbage if they need that.
+func (b Budget) CanAllocate(byteCount int64) bool {
+	hasRoom := func() bool { return MeasureUsedBytes()+byteCount < b.TotalBytes*levelPercents[api.MemoryExhausted]/100 }
+	if hasRoom() {
+		return true
+	}
+	debug.FreeOSMemory()
+	return hasRoom()
 }

@@ -68,8 +68,14 @@ func TestUsedBytesIncludeTouchedMemory(t *testing.T) {
 
 func TestGarbageGetsOnlyWhatTheBudgetLeaves(t *testing.T) {
 	b := Budget{TotalBytes: 1000, HeapBytes: 240}
-	require.EqualValues(t, 240, b.GetHeapLimit(50, 100))
-	require.EqualValues(t, 420, b.GetHeapLimit(300, 100))
+	require.EqualValues(t, 290, b.GetHeapLimit(50, 100))
+	require.EqualValues(t, 540, b.GetHeapLimit(300, 100))
 	require.EqualValues(t, 370, b.GetHeapLimit(300, 400))
 	require.EqualValues(t, 330, b.GetHeapLimit(300, 600))
+}
+
+func TestAllocationMustStayBelowTheLevelThatRefusesWrites(t *testing.T) {
+	b := Budget{TotalBytes: 100 << 40}
+	require.True(t, b.CanAllocate(86<<40))
+	require.False(t, b.CanAllocate(87<<40))
 }

@@ -32,6 +32,10 @@ type Options struct {
 	RequestIDRetention time.Duration
 	// RequestIDMemoryBytes keeps each ID beyond the retention, until the later ones take that much of the index.
 	RequestIDMemoryBytes int64
+	// MaxRequestFilterBytes, if set, bounds what the index of request IDs allocates at once, until that is a 17th of it.
+	MaxRequestFilterBytes int64
+	// CanAllocate, if set, reports whether the process has room for a larger record index. Request IDs may have taken it.
+	CanAllocate func(byteCount int64) bool
 	// RequiresOldFormat, if set, reports whether release 0.4.0 must still be able to open the store. Until the first Apply at
 	// which it does not, rows go to Pebble's blob files. From then on they go to the value log, and the older rows follow.
 	RequiresOldFormat func() bool

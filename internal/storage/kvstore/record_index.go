@@ -256,17 +256,17 @@ func (x *recordIndex) getGrowthPressure() float64 {
 	return scaleBetween(x.current.Load().getLoadPercent(), growthLoadPercent, growthLoadPercent+10)
 }
 
-// newNextTable skips the sizes near the limit, so that the old and the new table together exceed it by at most a quarter.
-func (x *recordIndex) newNextTable(recordCount int64) *recordTable {
+// chooseBucketCount skips the sizes near the limit, so that the old and the new table together exceed it by at most a quarter.
+func (x *recordIndex) chooseBucketCount(recordCount int64) int {
 	bucketCount := max(int(recordCount*3/2/recordsPerBucket), minBucketCount)
 	if table := x.current.Load(); table != nil {
 		// The slots of dropped tables also fill a table, and the new one will not have them.
 		bucketCount = max(bucketCount, min(2*len(table.buckets), int(3*recordCount/recordsPerBucket)))
 	}
 	if bucketCount > x.maxBucketCount/4 {
-		bucketCount = x.maxBucketCount
+		return x.maxBucketCount
 	}
-	return newRecordTable(bucketCount)
+	return bucketCount
 }
 
 // beginFill makes drains update table.

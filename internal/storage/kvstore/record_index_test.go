@@ -132,7 +132,7 @@ func TestIndexDoesNotGrowWithTheRowsOfDroppedTables(t *testing.T) {
 			hashes[i], ids[i] = random.Uint64(), table*rowsPerTable+uint64(i)+1
 		}
 		if index.setRecords(hashes, ids); index.needsGrowth(rowsPerTable) {
-			index.beginFill(index.newNextTable(rowsPerTable))
+			index.beginFill(newRecordTable(index.chooseBucketCount(rowsPerTable)))
 			index.setRecords(hashes, ids)
 			index.endFill()
 			require.False(t, index.needsGrowth(rowsPerTable))

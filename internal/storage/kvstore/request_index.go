@@ -85,6 +85,9 @@ func (r *requestIndex) getOpenFilter() *requestFilter {
 		retainedCount = min(retainedCount, int(last.lastIndex-r.firstIndex.Load()))
 	}
 	capacity := min(filterGrowthFactor*retainedCount, largeFilterCapacity)
+	if maxBytes := r.periods.policy.maxFilterBytes; maxBytes > 0 {
+		capacity = min(capacity, int(maxBytes/indexBytesPerRequest))
+	}
 	added := newRequestFilter(max(capacity, minFilterCapacity, retainedCount/largeFilterCount))
 	r.filters.Store(new(append(slices.Clip(filters), added)))
 	return added

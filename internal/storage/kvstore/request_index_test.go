@@ -82,6 +82,17 @@ func TestRequestIndexIsSearchedDuringInserts(t *testing.T) {
 	readers.Wait()
 }
 
+func TestRequestIndexGrowsInBoundedSteps(t *testing.T) {
+	const maxFilterBytes = 64 << 10
+	index := newRequestIndex(&retentionPolicy{expiryPeriodMillis: 1000, maxFilterBytes: maxFilterBytes})
+	for logIndex := uint64(1); logIndex < largeFilterCount*maxFilterBytes/indexBytesPerRequest; logIndex++ {
+		index.insertBlock([]indexedRequest{newIndexedRequest(logIndex)}, 0, 0)
+	}
+	for _, filter := range *index.filters.Load() {
+		require.LessOrEqual(t, len(filter.buckets)*cacheLineBytes, maxFilterBytes)
+	}
+}
+
 // BenchmarkRequestIndex plays 135 million writes under the default settings, and then looks up new IDs. At 90,000
 // writes/s the retention decides what is kept, and at 1,000 the budget.
 func BenchmarkRequestIndex(b *testing.B) {

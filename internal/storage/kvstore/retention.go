@@ -29,6 +29,8 @@ type retentionPolicy struct {
 	expiryPeriodMillis int64
 	// budgetBytes is Options.RequestIDMemoryBytes.
 	budgetBytes int64
+	// maxFilterBytes is Options.MaxRequestFilterBytes.
+	maxFilterBytes int64
 }
 
 func newRetentionPolicy(retention time.Duration, budgetBytes int64) retentionPolicy {

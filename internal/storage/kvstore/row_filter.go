@@ -37,6 +37,7 @@ type rowFilter struct {
 	log                  *valuelog.Log
 	records              recordIndex
 	smallBytes, maxBytes int
+	canAllocate          func(byteCount int64) bool
 	// scannerCount key ranges are read in parallel while there is no filter.
 	scannerCount int
 	// complete is nil until a scan has ended.
@@ -59,7 +60,7 @@ type rowFilter struct {
 func newRowFilter(base *pebbleDatabase, log *valuelog.Log, options Options) *rowFilter {
 	limits := divideIndexBytes(options.IndexBytes)
 	return &rowFilter{
-		base: base, smallBytes: int(options.RowCacheBytes / 4), maxBytes: int(limits.filterBytes),
+		base: base, smallBytes: int(options.RowCacheBytes / 4), maxBytes: int(limits.filterBytes), canAllocate: options.CanAllocate,
 		log: log, records: recordIndex{maxBucketCount: int(limits.tableBytes/cacheLineBytes) + 1},
 		buildRequests: make(chan struct{}, 1), scannerCount: max(runtime.GOMAXPROCS(0)/processorsPerScanner, 1),
 	}
@@ -95,10 +96,8 @@ func (f *rowFilter) buildOnRequest(ctx context.Context) {
 			return
 		case <-f.buildRequests:
 		}
-		var table *recordTable
-		if recordCount := f.log.GetTotals().RecordCount; f.records.needsGrowth(recordCount) {
-			table = f.records.newNextTable(recordCount)
-		} else if complete := f.complete.Load(); complete != nil && complete.keyCount.Load() < f.rebuildKeyCount {
+		table := f.newLargerTable()
+		if complete := f.complete.Load(); table == nil && complete != nil && complete.keyCount.Load() < f.rebuildKeyCount {
 			continue
 		}
 		err := f.buildFilter(ctx, table)
@@ -106,6 +105,19 @@ func (f *rowFilter) buildOnRequest(ctx context.Context) {
 			f.base.logger.Warn("cannot build the store's filter of row keys", "error", err)
 		}
 	}
+}
+
+// newLargerTable returns nil if the record index has room, or the process has none.
+func (f *rowFilter) newLargerTable() *recordTable {
+	recordCount := f.log.GetTotals().RecordCount
+	if !f.records.needsGrowth(recordCount) {
+		return nil
+	}
+	bucketCount := f.records.chooseBucketCount(recordCount)
+	if f.canAllocate != nil && !f.canAllocate(int64(bucketCount)*cacheLineBytes) {
+		return nil
+	}
+	return newRecordTable(bucketCount)
 }
 
 // buildFilter replaces the complete filter. If the scan fails, it leaves none. table, if set, replaces that of the record

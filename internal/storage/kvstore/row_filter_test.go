@@ -3,8 +3,10 @@ package kvstore
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -113,4 +115,23 @@ func TestFilterGrowsWithTheStoreUpToItsShareOfMemory(t *testing.T) {
 	require.Equal(t, 1<<20, filter.chooseSize(0))
 	require.Equal(t, 1<<30, filter.chooseSize(12<<30))
 	require.InEpsilon(t, 2.8*(1<<30), filter.chooseSize(100<<30), 0.001)
+}
+
+func TestRecordIndexGrowsOnlyOnceTheProcessHasRoom(t *testing.T) {
+	var hasRoom atomic.Bool
+	options := newTestOptions(emptyBallastFS{vfs.NewMem()})
+	options.RequiresOldFormat, options.CanAllocate = nil, func(int64) bool { return hasRoom.Load() }
+	s, err := Open(testDirectory, options)
+	require.NoError(t, err)
+	filter := s.database.(*writeBuffer).filter
+	require.NoError(t, errors.Join(applyChurn(s, 20), s.Flush()))
+	require.Nil(t, filter.newLargerTable())
+	require.Nil(t, filter.records.current.Load())
+	requireChurnRows(t, s)
+
+	hasRoom.Store(true)
+	require.NoError(t, errors.Join(applyChurn(s, 20), s.Flush()))
+	require.Eventually(t, func() bool { return filter.records.current.Load() != nil }, testTimeout, pollInterval)
+	requireChurnRows(t, s)
+	require.NoError(t, s.Close())
 }

@@ -81,13 +81,14 @@ var _ storage.Store = (*Store)(nil)
 func Open(directory string, options Options) (*Store, error) {
 	options.setDefaults()
 	options.FS = diskio.RereadFS{FS: options.FS}
-	diskHealth := new(health)
+	diskHealth, retention := new(health), newRetentionPolicy(options.RequestIDRetention, options.RequestIDMemoryBytes)
+	retention.maxFilterBytes = options.MaxRequestFilterBytes
 	return openStore(options.FS, directory, &Store{
 		health:         diskHealth,
 		budget:         options.Budget,
 		allowsPointers: options.allowsPointers,
 		runBackground:  runGoroutine,
-		retention:      newRetentionPolicy(options.RequestIDRetention, options.RequestIDMemoryBytes),
+		retention:      retention,
 		openDatabase: func(directory string, mode openMode) (database, error) {
 			return openPebble(directory, mode, options, diskHealth)
 		},
