@@ -1,8 +1,11 @@
 package kvstore
 
 import (
+	"iter"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/tervola/quorate/internal/base/cpucache"
 )
 
 const (
@@ -149,30 +152,38 @@ func (a *arena) visitValue(r record, visit func(value []byte) error) error {
 	return nil
 }
 
-// prefetchKeys loads the headers of records and the next cache line, in the way of prefetchBytes.
-//
-//go:noinline
-func (a *arena) prefetchKeys(records []record) (sum byte) {
+// prefetchKeys starts to load the headers of records and the next cache line.
+func (a *arena) prefetchKeys(records []record) {
 	for _, r := range records {
-		data := a.getBytes(address(r))
-		sum += data[0] + data[min(cacheLineBytes, len(data)-1)]
+		cpucache.PrefetchPrefix(a.getHeader(r), cacheLineBytes+1)
 	}
-	return sum
 }
 
-// prefetchValues loads the first bytes of the values of records, in the way of prefetchBytes.
-//
-//go:noinline
-func (a *arena) prefetchValues(records []record) (sum byte) {
-	const maxPrefetchBytes = 8 * cacheLineBytes
-	sum = a.prefetchKeys(records)
+// prefetchValues starts to load the first bytes of the values of records. It waits for their headers.
+func (a *arena) prefetchValues(records []record) {
 	for _, r := range records {
 		value, _ := a.getValue(r)
-		for offset := min(len(value), maxPrefetchBytes) - 1; offset >= 0; offset -= cacheLineBytes {
-			sum += value[offset]
+		cpucache.PrefetchSlice(value)
+	}
+}
+
+// iterateChunks yields records in chunks whose keys, and with needsValues whose values, are in the CPU's cache. It starts
+// the loads of the next chunks first, so their cache misses overlap the caller's work on this one.
+func (a *arena) iterateChunks(records []record, needsValues bool) iter.Seq[[]record] {
+	getChunk := func(start int) []record {
+		return records[min(max(start, 0), len(records)):min(max(start+prefetchCount, 0), len(records))]
+	}
+	return func(yield func([]record) bool) {
+		for start := -2 * prefetchCount; start < len(records); start += prefetchCount {
+			a.prefetchKeys(getChunk(start + 2*prefetchCount))
+			if needsValues {
+				a.prefetchValues(getChunk(start + prefetchCount))
+			}
+			if start >= 0 && !yield(getChunk(start)) {
+				return
+			}
 		}
 	}
-	return sum
 }
 
 func (a *arena) releaseChunks() {

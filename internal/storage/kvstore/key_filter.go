@@ -3,6 +3,8 @@ package kvstore
 import (
 	"runtime"
 	"sync/atomic"
+
+	"github.com/tervola/quorate/internal/base/cpucache"
 )
 
 // keyFilter is a Bloom filter that keeps the four bits of a key in one word. It has 0.5% of false positives at 16 bits
@@ -29,7 +31,7 @@ func (f *keyFilter) findBits(hash uint64) (word *atomic.Uint64, mask uint64) {
 // addKeys adds the keys that have hashes.
 func (f *keyFilter) addKeys(hashes []uint64) {
 	for _, hash := range hashes {
-		f.words[scaleHash(hash, len(f.words))].Load() // It overlaps the cache misses.
+		cpucache.Prefetch(&f.words[scaleHash(hash, len(f.words))])
 	}
 	addedCount := int64(0)
 	for _, hash := range hashes {

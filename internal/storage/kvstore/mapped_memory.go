@@ -56,14 +56,3 @@ func castTable[Element any](memory []byte) (table []Element) {
 	count := len(memory) / int(unsafe.Sizeof(table[0]))
 	return unsafe.Slice((*Element)(unsafe.Pointer(unsafe.SliceData(memory))), count)
 }
-
-// prefetchBytes loads every cache line of data. Go has no prefetch instruction, but the cache misses of independent
-// loads in a tight loop overlap. The result and the directive keep the compiler from removing the loads.
-//
-//go:noinline
-func prefetchBytes(data []byte) (sum byte) {
-	for offset := 0; offset < len(data); offset += cacheLineBytes {
-		sum += data[offset]
-	}
-	return sum
-}

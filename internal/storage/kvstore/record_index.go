@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tervola/quorate/internal/base/cpucache"
 	"github.com/tervola/quorate/internal/storage/valuelog"
 )
 
@@ -91,8 +92,8 @@ func (t *recordTable) findSlot(hash uint64) uint64 {
 func (t *recordTable) setRecords(hashes, ids []uint64) (removedCount int64) {
 	for _, hash := range hashes {
 		buckets, _ := t.findBuckets(hash)
-		buckets[0][0].Load() // These loads overlap the cache misses.
-		buckets[1][0].Load()
+		cpucache.Prefetch(buckets[0])
+		cpucache.Prefetch(buckets[1])
 	}
 	addedCount := int64(0)
 	for i, hash := range hashes {
@@ -162,7 +163,7 @@ func (t *recordTable) moveSlot(hash, pending uint64) bool {
 		for i := range bucket {
 			slots[i] = bucket[i].Load()
 			others[i] = &t.buckets[t.findOtherOffset(offset, slots[i])]
-			others[i][0].Load() // It overlaps the cache misses.
+			cpucache.Prefetch(others[i])
 		}
 		for i, other := range others {
 			for j := range other {

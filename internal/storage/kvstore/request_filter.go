@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/tervola/quorate/internal/base/cpucache"
 )
 
 // A requestFilter remembers, in 4.5 bytes each, roughly where in the log a fixed number of request IDs are.
@@ -83,9 +85,8 @@ type hashedRequest struct{ hash, index uint64 }
 // insertAll adds requests, which ascend from lastIndex, until the filter is full. It returns the others.
 func (f *requestFilter) insertAll(requests []hashedRequest) (rest []hashedRequest) {
 	count := min(len(requests), f.capacity-f.count)
-	// The cache misses of a tight loop overlap. Those of the inserts, which are atomic, would not.
 	for _, request := range requests[:count] {
-		f.getBucket(request.hash).overflow.Load()
+		cpucache.Prefetch(f.getBucket(request.hash))
 	}
 	for _, request := range requests[:count] {
 		f.insertRequest(request)

@@ -132,15 +132,14 @@ func (s *separatedRows) appendRows(batches []drainedBatch) error {
 			continue
 		}
 		drained.firstRecordID = nextID
-		for offset, r := range drained.records {
-			if offset%prefetchCount == 0 {
-				drained.source.prefetchValues(drained.records[offset:min(offset+prefetchCount, len(drained.records))])
-			}
-			key := drained.source.getKey(r)
-			if value, _ := drained.source.getValue(r); isSeparable(key, value) {
-				appender.Append(key, value)
-				nextID++
-				drained.maxBytes -= len(value) - maxPointerBytes
+		for records := range drained.source.iterateChunks(drained.records, true) {
+			for _, r := range records {
+				key := drained.source.getKey(r)
+				if value, _ := drained.source.getValue(r); isSeparable(key, value) {
+					appender.Append(key, value)
+					nextID++
+					drained.maxBytes -= len(value) - maxPointerBytes
+				}
 			}
 		}
 	}
