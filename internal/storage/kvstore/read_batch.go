@@ -97,8 +97,9 @@ func (w *writeBuffer) prefetchRows(reads []coldRead) {
 	}
 }
 
-// maxParallelSearchCount bounds the threads that one batch blocks.
-const maxParallelSearchCount = 16
+// maxSearcherCount bounds the goroutines of all batches together. A disk needs no more to be busy, and hundreds would queue
+// for the locks of Pebble's block cache and for the processors, ahead of the node's other work.
+const maxSearcherCount = 32
 
 // loadRows reads together the rows that the record index knows, and asks Pebble for the others meanwhile. It caches all.
 // The caller loaded the cache's epoch before it searched the write buffer.
@@ -120,26 +121,30 @@ func (w *writeBuffer) loadRows(epoch uint64, reads []coldRead) error {
 		w.unindexedReadCount.Add(1)
 		return w.base.get(reads[offset].key, func(row []byte) error { return finishRead(offset, row) })
 	}
-	var searches errgroup.Group
-	searches.SetLimit(maxParallelSearchCount - 1)
-	lookups, ownOffset := make([]valuelog.Lookup, len(reads)), -1
+	var searchers errgroup.Group
+	var ownOffsets []int
+	lookups := make([]valuelog.Lookup, len(reads))
 	for i, read := range reads {
 		lookups[i] = valuelog.Lookup{ID: w.filter.records.findRecord(read.hash, read.key, w.separated.log), Key: read.key}
-		if lookups[i].ID == 0 && ownOffset < 0 {
-			ownOffset = i
-		} else if lookups[i].ID == 0 {
-			searches.Go(func() error { return searchPebble(i) })
+		switch {
+		case lookups[i].ID != 0:
+		case len(ownOffsets) == 0 || !w.searchers.TryAcquire(1):
+			ownOffsets = append(ownOffsets, i)
+		default:
+			searchers.Go(func() error {
+				defer w.searchers.Release(1)
+				return searchPebble(i)
+			})
 		}
 	}
 	err := w.separated.readRecords(lookups, finishRead)
-	if err == nil && ownOffset >= 0 {
-		err = searchPebble(ownOffset)
-	}
-	err = cmp.Or(err, searches.Wait())
-	for i := 0; i < len(reads) && err == nil; i++ {
+	for i := range reads {
 		if lookups[i].ID != 0 && !reads[i].value.Found { // The slot was another key's.
-			err = searchPebble(i)
+			ownOffsets = append(ownOffsets, i)
 		}
 	}
-	return err
+	for i := 0; i < len(ownOffsets) && err == nil; i++ {
+		err = searchPebble(ownOffsets[i])
+	}
+	return cmp.Or(err, searchers.Wait())
 }

@@ -12,17 +12,17 @@ import (
 
 func TestRowsWithoutASlotAreSearchedInParallel(t *testing.T) {
 	f := newPebbleFixture(t)
-	applyKeys(t, f.Store, 0, maxParallelSearchCount)
+	applyKeys(t, f.Store, 0, maxSearcherCount)
 	require.NoError(t, f.Flush())
 	// Each search ends only after all have begun.
 	var begun sync.WaitGroup
-	begun.Add(maxParallelSearchCount)
+	begun.Add(maxSearcherCount)
 	buffer := f.database.(*writeBuffer)
 	buffer.base = delayedReader{buffer.base, func() {
 		begun.Done()
 		begun.Wait()
 	}}
-	reads := make([]storage.RowRead, maxParallelSearchCount)
+	reads := make([]storage.RowRead, maxSearcherCount)
 	for i := range reads {
 		reads[i] = storage.RowRead{Table: 1, Key: fmt.Append(nil, i)}
 	}
