@@ -77,3 +77,9 @@ The same machines, one run each.
 | 0.4.0, the run above | 87,100; 3.1% refused | 29.7; ∞ | 3.9, 85% | The leader |
 | 180,000/s for 40 s | All | 24.1; 113 | 3.8, 78% | Nothing. 0.3% of the receipts were strict |
 | 270,000/s for 40 s | 251,000; 6.9% refused | 128; ∞ | 4.4, 84% | The leader, and two replicas with over 2 cores of steal, which stayed 1 to 4 s behind |
+| Values of random bytes, 90,000/s | All | 30.7; 97 | 3.0, 54% | Nothing; the noisy replicas lagged by up to 0.9 s |
+| Half of the writes to one key | All | 12.5; 31 | 2.6, 53% | Nothing |
+| The documents workload | 54,500; 39% refused | 115; ∞ | 4.9, 98% | The leader's loop, at 18 µs a write |
+| 21 million rows in 900 MiB, with a leader's kill | 49,200; 45% refused | 1,008; ∞ | 3.7, 71% | The leader's reads: its index was full, and its disk 76% busy with 17,900 reads/s |
+
+**Next question.** In the last run the stage `network` had a median of 364 ms, which no link explains. Does it remain once the index covers all rows, and what do the leader's links wait for?
