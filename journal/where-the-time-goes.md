@@ -83,3 +83,9 @@ The same machines, one run each.
 | 21 million rows in 900 MiB, with a leader's kill | 49,200; 45% refused | 1,008; ∞ | 3.7, 71% | The leader's reads: its index was full, and its disk 76% busy with 17,900 reads/s |
 
 **Next question.** In the last run the stage `network` had a median of 364 ms, which no link explains. Does it remain once the index covers all rows, and what do the leader's links wait for?
+
+A second set answered the first half. At f3c31bf6, whose index has room for all 21 million rows, the same run served all 90,000 writes/s with no refusal, and `network` had a median of 4.4 ms. Its p50; p99 were 22.5; 434, with the leader's kill.
+The leader took 37 µs a write and read its disk 16,000 times a second. The cause of the 364 ms was not found: that leader had 1.6 cores of steal and 1.1 idle, so its tunnel may have starved.
+
+This set then became too noisy to compare anything, with up to 4.6 of a machine's 8 cores stolen. Small data had 34.8; 164 and later 57.9; 365. One run through 200 routers, 20 on each machine of 4 cores, served 65,000/s.
+Its generators were 1.4 s late and it lost its leader, so it says nothing about the leader's links. In both long runs the leader handed over two or three times. It stayed in its group, as the ranks demand, until that group's three noisy machines had each led.
