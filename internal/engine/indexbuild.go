@@ -12,8 +12,9 @@ func (l *leader) newIndexBuilder() *txn.IndexBuilder {
 	e := l.engine
 	builder := txn.NewIndexBuilder(l.sequencer, e.config.Options.IndexBuildRows)
 	builder.IsBusy = func() bool { return l.measureDebt() > maxBuildDebt }
-	builder.FailIndex = func(command *metadata.FailIndex) {
-		e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: e.view.State.Epoch, FailIndex: command})
+	builder.Propose = func(command metadata.LeaderCommand) {
+		command.Epoch = e.view.State.Epoch
+		e.config.Link.ProposeAsLeader(command)
 	}
 	return builder
 }

@@ -58,12 +58,13 @@ func (s *State) setLeader(command *SetLeader) error {
 	s.History = append(s.History.CutAt(winner.Position.Index), EpochStart{
 		Epoch: s.Epoch, FirstIndex: winner.Position.Index + 1, Leader: winner.Node,
 	})
+	doubtfulTables := s.listDoubtfulTables()
 	s.updateFences(winner.coverage)
 	if command.RecordsTornLogs {
 		s.recordTornLogLosses(previous, winner.Position.Index, winner.coverage)
 	}
 	s.updatePendingLosses(previous, winner.Position.Index, winner.coverage)
-	s.rebuildIndexes()
+	s.rebuildIndexes(doubtfulTables)
 	s.recordLostMerges()
 	s.addFailoverChecks(winner.coverage)
 	s.Leader = winner.Node
@@ -121,6 +122,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 		return s.setDroppedWrites(command.SetDroppedWrites)
 	case command.FailIndex != nil:
 		return s.failIndex(command.FailIndex)
+	case command.FinishIndex != nil:
+		return s.finishIndex(command.FinishIndex)
 	case command.TimeFence != nil:
 		return s.timeFence(command.TimeFence)
 	case command.SetSentScopes != nil:

@@ -20,6 +20,9 @@ type Index struct {
 	IsUnique bool `json:",omitempty"`
 	// IsRebuilt marks a replacement by rebuildIndexes. Clients rely on its uniqueness, even before it is ready.
 	IsRebuilt bool `json:",omitempty"`
+	// Predecessors lists the earlier tables of a rebuilt unique index, the oldest first. They have no Index. Together with the
+	// index's own table they have every value in use, if the first says that it is ready.
+	Predecessors []api.TableID `json:",omitempty"`
 }
 
 // FailedIndex is an index whose build has failed. It has no table, and constrains no write.
@@ -81,7 +84,7 @@ func (s *State) createIndex(command *IndexCommand) error {
 		return fmt.Errorf("index %q of table %q already exists", index.Name, parent.Name)
 	}
 	parent.removeFailedIndex(index.Name)
-	index.Parent = parent.ID
+	index.Parent, index.Predecessors = parent.ID, nil
 	s.addIndexTable(&index)
 	return validateName("index", index.Name)
 }
@@ -93,7 +96,13 @@ func (s *State) addIndexTable(index *Index) {
 
 // RemoveTable removes a table and its indexes from an unpublished state, which may share its slices with another.
 func (s *State) RemoveTable(id api.TableID) {
-	s.Tables = slices.DeleteFunc(slices.Clone(s.Tables), func(t Table) bool { return t.ID == id || t.isIndexOf(id) })
+	var removed []api.TableID
+	for i := range s.Tables {
+		if t := &s.Tables[i]; t.Index != nil && (t.ID == id || t.isIndexOf(id)) {
+			removed = append(append(removed, t.ID), t.Index.Predecessors...)
+		}
+	}
+	s.Tables = slices.DeleteFunc(slices.Clone(s.Tables), func(t Table) bool { return t.ID == id || slices.Contains(removed, t.ID) })
 }
 
 func (t *Table) removeFailedIndex(name string) (wasListed bool) {
@@ -126,31 +135,8 @@ func (s *State) failIndex(command *FailIndex) error {
 	parent := s.GetTable(table.Index.Parent)
 	earlier := parent.FailedIndexes[max(len(parent.FailedIndexes)+1-api.MaxTableIndexes, 0):]
 	parent.FailedIndexes = append(slices.Clip(earlier), FailedIndex{*table.Index, command.Cause})
+	parent.FailedIndexes[len(earlier)].Predecessors = nil
 	s.RemoveTable(command.ID)
 	s.CatalogChangeCount++
 	return nil
-}
-
-// rebuildIndexes follows a failover that may have lost committed writes. It gives each index behind a fence of their epoch a
-// new, empty table. That merge may omit a write and keep a later one, which would remove the wrong entries, or take a
-// unique value that is still in use.
-func (s *State) rebuildIndexes() {
-	var tables []api.TableID
-	for i := range s.Fences {
-		if s.FindPendingLoss(s.Fences[i].Epoch) != nil {
-			tables = append(tables, s.Fences[i].GetTables()...)
-		}
-	}
-	previousID := s.NextTable
-	for _, table := range slices.Clone(s.Tables) {
-		if table.Index != nil && slices.Contains(tables, table.Index.Parent) {
-			replacement := *table.Index
-			replacement.IsRebuilt = true
-			s.RemoveTable(table.ID)
-			s.addIndexTable(&replacement)
-		}
-	}
-	if s.NextTable != previousID {
-		s.CatalogChangeCount++
-	}
 }

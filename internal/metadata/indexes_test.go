@@ -41,3 +41,35 @@ func TestIndexCommands(t *testing.T) {
 	require.Len(t, state.Tables, 2)
 	require.NotNil(t, state.FindIndex(2, "i0"))
 }
+
+func TestPredecessorsEndWithTheirIndex(t *testing.T) {
+	replaced, err := NewState("cluster", []Member{{Name: "a1", Group: "a"}}, []Table{{Name: "t"}}, nil)
+	require.NoError(t, err)
+	replaced.ClusterVersion = api.ClusterVersion5
+	command := &IndexCommand{Table: "t", Index: Index{Name: "i", Fields: []string{"/a"}, IsUnique: true}}
+	require.NoError(t, replaced.createIndex(command))
+	for range 2 {
+		replaced.replaceIndex(new(*replaced.FindIndex(1, "i")), true)
+	}
+	require.Equal(t, []api.TableID{2, 3}, replaced.FindIndex(1, "i").Index.Predecessors)
+	for name, test := range map[string]struct {
+		change   func(*State)
+		expected []api.TableID
+	}{
+		"finish":        {func(s *State) { require.NoError(t, s.finishIndex(&FinishIndex{ID: 4})) }, []api.TableID{1, 4}},
+		"fail":          {func(s *State) { require.NoError(t, s.failIndex(&FailIndex{ID: 4})) }, []api.TableID{1}},
+		"drop":          {func(s *State) { require.NoError(t, s.dropIndex(command)) }, []api.TableID{1}},
+		"drop table":    {func(s *State) { require.NoError(t, s.dropTable("t")) }, nil},
+		"recover":       {func(s *State) { s.RemoveIndexPredecessors(false) }, []api.TableID{1, 4}},
+		"recover early": {func(s *State) { s.RemoveIndexPredecessors(true) }, []api.TableID{1, 5}},
+	} {
+		state := replaced.clone()
+		test.change(state)
+		var remaining []api.TableID
+		for _, table := range state.Tables {
+			remaining = append(remaining, table.ID)
+			require.True(t, table.Index == nil || (table.Index.IsRebuilt && len(table.Index.Predecessors) == 0), name)
+		}
+		require.Equal(t, test.expected, remaining, name)
+	}
+}

@@ -9,4 +9,6 @@ The build then met the duplicate and failed, which removed the index and its con
 
 **Fix.** Such an index has `IsRebuilt`. Until it is ready, a write that adds one of its unique entries is `REFUSED` with `index_not_ready`. The write reads the progress row together with the owners of its entries, so the rule needs no state in the leader.
 
+[A later change](../unique-index-rebuild.md) narrowed the refusal to the values that the table had at the failover.
+
 **Test.** `TestRebuiltUniqueIndexRefusesNewValuesUntilItIsReady` committed the duplicate before the fix.

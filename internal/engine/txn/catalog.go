@@ -29,6 +29,8 @@ type catalog struct {
 	flaggedEpochs map[api.TableID]uint64
 	// indexSets holds the table.indexes that are not nil.
 	indexSets map[api.TableID]*evaluate.IndexSet
+	// predecessors holds those of all indexes.
+	predecessors []api.TableID
 }
 
 type table struct {

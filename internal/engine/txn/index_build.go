@@ -39,9 +39,9 @@ const (
 
 // IndexBuilder builds one index at a time. Like an expiry, its writes commit with the safe index.
 type IndexBuilder struct {
-	// IsBusy reports whether the clients need the cluster's remaining capacity. FailIndex proposes the command once.
-	IsBusy    func() bool
-	FailIndex func(*metadata.FailIndex)
+	// IsBusy reports whether the clients need the cluster's remaining capacity. Propose proposes a command once, in this epoch.
+	IsBusy  func() bool
+	Propose func(metadata.LeaderCommand)
 
 	sequencer *Sequencer
 	scope     *commit.Scope
@@ -183,20 +183,23 @@ func (s *suspendedSet) hasWrite(definition *index.Definition, lastIndex uint64) 
 	return false
 }
 
-// finishBuild waits for the outcome of the last batch. A failed build remains until the control state lacks its index.
+// finishBuild waits for the outcome of the last batch. A failed build remains until the control state lacks its index, and
+// another until it lacks the index's predecessors.
 func (b *IndexBuilder) finishBuild(now host.Time, build *indexBuild) (deadline host.Time) {
 	switch {
 	case build.isAwaiting:
 		return now + buildPollInterval
 	case build.failure != "":
-		b.FailIndex(&metadata.FailIndex{ID: build.definition.Table, Cause: build.failure})
-		b.resumeAt = now + commit.ProposalRetryInterval
-		return b.resumeAt
+		b.Propose(metadata.LeaderCommand{FailIndex: &metadata.FailIndex{ID: build.definition.Table, Cause: build.failure}})
+	case len(b.catalog.byID[build.definition.Table].Index.Predecessors) > 0:
+		b.Propose(metadata.LeaderCommand{FinishIndex: &metadata.FinishIndex{ID: build.definition.Table}})
 	default:
 		b.isReady[build.definition.Table] = true
 		b.startBuild(b.findUnfinished())
 		return now
 	}
+	b.resumeAt = now + commit.ProposalRetryInterval
+	return b.resumeAt
 }
 
 // logBatch logs the next rows of the first slice, or waits for the writes on which the build's failure rests.

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/index"
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -94,6 +96,29 @@ func TestRebuiltUniqueIndexRefusesNewValuesUntilItIsReady(t *testing.T) {
 	require.Equal(t, api.ConflictDuplicate, commit(newDocumentPut("duplicate", 1, 0)).Conflict.Reason)
 	require.Nil(t, commit(newDocumentPut("successor", 2, 0)))
 	require.Len(t, f.entries[len(f.entries)-1].Writes, 2, "expected the row and its entry")
+}
+
+// A row that the index rejects stands for any merged entry whose values cannot be added.
+func TestMergedRowWithoutEntriesInvalidatesThePredecessors(t *testing.T) {
+	f := newDocumentFixture(t)
+	parent, predecessor := f.sequencer.state.FindTable("t").ID, f.sequencer.state.NextTable
+	f.addIndexes(metadata.Index{Fields: []string{"/other"}, IsUnique: true})
+	f.addIndexes(metadata.Index{Fields: []string{"/n"}, IsUnique: true, IsRebuilt: true, Predecessors: []api.TableID{predecessor}})
+	merge := func(writes ...logentry.Write) {
+		f.sequencer.AppendMerged(&logentry.Entry{
+			Kind: logentry.KindMerged, Version: api.Position{Epoch: f.sequencer.state.Epoch, Index: f.GetLastIndex()}, Writes: writes,
+		})
+		f.applyAll()
+	}
+	put := func(value int) *api.Error {
+		f.admitWrites([]api.Operation{newDocumentPut(fmt.Sprint("k", value), value, 0)})
+		f.finishWrites()
+		return f.responses[0].Error
+	}
+	merge(logentry.Write{Table: predecessor, IsIndexEntry: true, Key: index.ProgressKey, Value: (&index.Progress{IsReady: true}).Encode()})
+	require.Nil(t, put(1))
+	merge(logentry.Write{Table: parent, Key: []byte("rejected"), Value: []byte(`{"n":[]}`)})
+	require.Equal(t, api.ErrorIndexNotReady, put(2).Reason)
 }
 
 // BenchmarkIndexedWrites changes bookings of 1 KiB in a table with three indexes, and in one with none.

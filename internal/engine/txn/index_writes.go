@@ -23,9 +23,12 @@ func (c *catalog) addIndexes(previous *catalog) {
 				c.indexSets[parent.ID] = parent.indexes
 			}
 			parent.indexes.AddDefinition(index.NewDefinition(definition))
+			c.predecessors = append(c.predecessors, definition.Index.Predecessors...)
 		}
 	}
-	isSame := func(left, right *index.Definition) bool { return left.Table == right.Table }
+	isSame := func(left, right *index.Definition) bool {
+		return left.Table == right.Table && len(left.Predecessors) == len(right.Predecessors)
+	}
 	for id, set := range c.indexSets {
 		if previous == nil {
 			return

@@ -19,7 +19,9 @@ type mergedIDs struct {
 
 // AppendMerged logs a merged write, and returns its index.
 func (s *Sequencer) AppendMerged(merged *logentry.Entry) uint64 {
-	index := s.appender.Append(merged)
+	extended := *merged
+	extended.Writes = s.extendPredecessors(merged)
+	index := s.appender.Append(&extended)
 	if merged.ID != (api.RequestID{}) {
 		s.merged.queue.PushBack(merged.ID)
 		s.merged.indexes[merged.ID] = index

@@ -82,7 +82,10 @@ func (r *Recovery) planLosses() error {
 	}
 	r.LacksCatalog = r.State.GetCatalogSequence() < sequence || r.State.NextTable < logged.NextTable
 	r.State = new(*r.State)
+	_, hasEpoch := r.State.History.FindEnd(r.Position.Epoch)
+	mayLackFailover := r.State.NextTable < logged.NextTable && !hasEpoch
 	r.UndefinedTables = r.State.AdoptLoggedTables(logged.NextTable, logged.Live)
+	r.State.RemoveIndexPredecessors(mayLackFailover)
 	fenced := slices.DeleteFunc(listTableIDs(r.State), func(id api.TableID) bool {
 		return !slices.Contains(logged.Fenced, id)
 	})

@@ -436,8 +436,12 @@ var mutations = []mutation{
 	{"query_follows_overlay_rows", "engine/txn/query.go", "s.readKey(&key, name)", ""},
 	disableCondition("local_query_reads_one_state", "engine/storeread/query.go", "applied.Less(row.Version)"),
 	forceCondition("fenced_query_rereads_index", "engine/storeread/query.go", "!isFenced"),
-	{"pending_loss_rebuilds_indexes", "metadata/epoch.go", "s.rebuildIndexes()", ""},
+	{"pending_loss_rebuilds_indexes", "metadata/epoch.go", "s.rebuildIndexes(doubtfulTables)", "_ = doubtfulTables"},
 	disableCondition("rebuilt_index_stays_unique", "engine/txn/evaluate/indexes.go", "definition.IsRebuilt"),
+	disableCondition("predecessor_keeps_value_in_use", "engine/txn/evaluate/indexes.go", "row.Found"),
+	disableCondition("predecessor_must_be_ready", "engine/txn/evaluate/indexes.go", "!index.DecodeProgress(row.Data).IsReady"),
+	disableCondition("merge_keeps_predecessor_keys", "engine/txn/index_merge.go", "slices.Contains(s.catalog.predecessors, writes[i].Table)"),
+	forceCondition("merge_adds_values_to_predecessor", "engine/txn/index_merge.go", "row.Delete"),
 
 	// Documents.
 	forceCondition("edit_follows_its_row", "engine/txn/evaluate/documents.go", "bytes.Equal(e.input, row.Data)"),

@@ -180,3 +180,64 @@ func TestIndexBehindAFenceWithAPendingLossIsBuiltAgain(t *testing.T) {
 	s.restartUntilLifted("a1")
 	require.Equal(t, []string{"k"}, s.queryKeys("events", "reference"))
 }
+
+// The merge omits a write that has given "changed" its value, and has freed that of "kept". It keeps
+// the later writes, whose changes of the index name neither value, or remove it.
+func TestRebuiltUniqueIndexAcceptsOnlyValuesThatNoRowHas(t *testing.T) {
+	s := newScenario(t, threeNodesAndWitness)
+	s.createIndex("events", "reference")
+	s.queryKeys("events", "reference")
+	s.commitWrite("all", newReferencePut("events", "changed", 1), newReferencePut("events", "kept", 2))
+	s.confineLog("a1,b1")
+	s.commitWrite("async", newPut("events", "grant", "{}"))
+	restored := s.findNode("b1")
+	restored.setStalled(true, host.QueueControl)
+	s.runFor(5 * time.Millisecond)
+	image := s.takeImage(restored)
+	s.startCall("a1", newWrite(longAllScope, newPut("bookings", "waiting", "1"))) // It keeps the commit index below the fork.
+	s.runFor(5 * time.Millisecond)
+	s.startCall("a1", newWrite("ALL CLUSTER DEGRADE ON (timeout=30s) TO MAJORITY CLUSTER", // It commits, but is never acknowledged.
+		newReferencePut("events", "changed", 3), newReferencePut("events", "kept", 4)))
+	s.runFor(5 * time.Millisecond)
+	s.commitWrite("async", newPut("events", "changed", `{"reference":3,"serial":1}`), newReferencePut("events", "deleted", 2))
+	s.commitWrite("async", api.Operation{Kind: api.OpDelete, Table: []byte("events"), Key: []byte("deleted")})
+	s.runFor(5 * time.Millisecond)
+	s.killNodes("a1")
+	restored.rollBackDisk(image)
+	restored.setStalled(false, host.QueueControl)
+	s.network.removeAllFaults()
+	s.findNode("a1").unmountDisk()
+	s.startNodes("a1,b1")
+	s.waitForLeader(2)
+	getIndex := func() *metadata.Index { return s.state.FindIndex(s.state.FindTable("events").ID, "reference").Index }
+	predecessors := getIndex().Predecessors
+	require.Len(t, predecessors, 1)
+
+	leader := s.findLeader().name
+	s.killNodes(leader)
+	s.startNodes(leader)
+	s.waitForLeader(3)
+	require.Equal(t, predecessors, getIndex().Predecessors, "expected no predecessor for an index that is still empty")
+	s.findNode("a1").mountDisk()
+	s.startNodes("a1")
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	s.findLeader().setStalled(true, host.QueueBulk)
+	s.runFor(20 * time.Millisecond)
+	s.requireNotReady("events", "reference")
+	s.requireValue("events", "changed", `{"reference":3,"serial":1}`)
+	s.requireValue("events", "kept", `{"reference":2}`)
+
+	startPut := func(key string, reference int) *call {
+		return s.startCall(s.findLeader().name, newWrite("majority", newReferencePut("events", key, reference)))
+	}
+	s.requireError(api.CodeRefused, startPut("duplicate", 2))
+	s.requireError(api.CodeRefused, startPut("duplicate", 3))
+	s.requireSuccess(startPut("new", 5))
+	s.requireError(api.CodeConflict, startPut("duplicate", 5))
+
+	s.findLeader().setStalled(false, host.QueueBulk)
+	require.Equal(t, []string{"grant", "kept", "changed", "new"}, s.queryKeys("events", "reference"))
+	s.requireCondition(func() bool { return len(getIndex().Predecessors) == 0 })
+	require.Nil(t, s.state.GetTable(predecessors[0]))
+	s.requireSuccess(startPut("successor", 1))
+}

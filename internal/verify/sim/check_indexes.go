@@ -35,7 +35,7 @@ func (s *simulation) readIndexProgress(store *kvstore.Store, table api.TableID) 
 }
 
 // checkStoredIndexes checks that each index in n's store has no entry without its row, and all entries of the rows that
-// its build has passed.
+// its build has passed. The unique values of the other rows must be in its predecessors.
 func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 	if len(o.indexes) == 0 {
 		return
@@ -45,7 +45,7 @@ func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(o.indexes)) {
-		if store.IsDropped(id) {
+		if store.IsDropped(id) || o.indexPredecessors[id] {
 			continue
 		}
 		definition, progress, stored := o.indexes[id], o.readIndexProgress(store, id), map[string]string{}
@@ -69,6 +69,8 @@ func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 					delete(stored, string(entry.Key))
 				} else if isPassed {
 					fail("lacks the entry %q of the row %s at %v", entry.Key, key, value.Version)
+				} else if entry.IsUnique() && !isStored && o.allowsValue(store, definition, entry) {
+					fail("and its predecessors lack the value %q of the row %s at %v", entry.Key, key, value.Version)
 				}
 			}
 			return nil
@@ -81,6 +83,19 @@ func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 		}
 	}
 	o.checkError("scan a snapshot", errors.Join(err, snapshot.Close()))
+}
+
+// allowsValue reports whether the predecessors of definition let a write take the value of entry.
+func (s *simulation) allowsValue(store *kvstore.Store, definition *metadata.Index, entry index.Entry) bool {
+	if len(definition.Predecessors) == 0 || !s.readIndexProgress(store, definition.Predecessors[0]).IsReady {
+		return false
+	}
+	s.countEvent("index_predecessors_checked")
+	return !slices.ContainsFunc(definition.Predecessors, func(table api.TableID) bool {
+		row, err := store.Get(table, entry.Key, storedvalue.ReadOptions{})
+		s.checkError("read an index's predecessor", err)
+		return row.Found
+	})
 }
 
 func findIndexDefinition(name string) *metadata.Index {
@@ -277,6 +292,9 @@ func (o *serialOrder) checkFailedBuilds() {
 func (o *oracle) observeIndexes(table *metadata.Table) {
 	if table.Index != nil {
 		o.indexes[table.ID] = table.Index
+		for _, predecessor := range table.Index.Predecessors {
+			o.indexPredecessors[predecessor] = true
+		}
 	}
 	for _, failed := range table.FailedIndexes {
 		if !slices.ContainsFunc(o.failedIndexes, func(known metadata.FailedIndex) bool {

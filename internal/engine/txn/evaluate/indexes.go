@@ -2,6 +2,7 @@ package evaluate
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -39,8 +40,8 @@ type indexChange struct {
 	index.Entry
 	definition *index.Definition
 	isRemoval  bool
-	// readsProgress marks progressRead, which changes nothing.
-	readsProgress bool
+	// checkedTable is 0, or the table in which FindUncheckedUniqueValue needs the key's row. That changes nothing.
+	checkedTable api.TableID
 }
 
 // progressRead has the form of a unique entry, so that the progress of an index's build is read as its owner.
@@ -110,7 +111,7 @@ func (e *edit) computeChanges(operation *api.Operation, oldDocument, newDocument
 
 // appendDifference takes two sorted lists, and returns their size.
 func (e *edit) appendDifference(definition *index.Definition, removed, added []index.Entry) (byteCount int) {
-	addsUniqueEntry := false
+	start := len(e.changes)
 	e.changes = slices.Grow(e.changes, len(removed)+len(added))
 	for len(removed)+len(added) > 0 {
 		order := len(added) - len(removed)
@@ -127,13 +128,35 @@ func (e *edit) appendDifference(definition *index.Definition, removed, added []i
 		if byteCount += change.GetSize(); order != 0 {
 			e.changes = append(e.changes, change)
 			e.needsOwners = e.needsOwners || change.IsUnique()
-			addsUniqueEntry = addsUniqueEntry || (change.IsUnique() && !change.isRemoval)
 		}
 	}
-	if addsUniqueEntry && definition.IsRebuilt {
-		e.changes = append(e.changes, indexChange{Entry: progressRead, definition: definition, readsProgress: true})
+	if definition.IsRebuilt {
+		e.appendChecks(definition, e.changes[start:])
 	}
 	return byteCount
+}
+
+// appendChecks adds the reads of FindUncheckedUniqueValue for the changes of one index. The last is that of its own progress.
+func (e *edit) appendChecks(definition *index.Definition, changes []indexChange) {
+	appendCheck := func(entry index.Entry, table api.TableID) {
+		e.changes = append(e.changes, indexChange{Entry: entry, definition: definition, checkedTable: table})
+	}
+	addsUniqueEntry := false
+	for _, change := range changes {
+		if !change.IsUnique() || change.isRemoval {
+			continue
+		}
+		addsUniqueEntry = true
+		for _, predecessor := range definition.Predecessors {
+			appendCheck(change.Entry, predecessor)
+		}
+	}
+	if addsUniqueEntry && len(definition.Predecessors) > 0 {
+		appendCheck(progressRead, definition.Predecessors[0])
+	}
+	if addsUniqueEntry {
+		appendCheck(progressRead, definition.Table)
+	}
 }
 
 // findNewDocument returns the row that operation leaves, unless it is a patch, or sets e.rejection.
@@ -179,22 +202,41 @@ func (t *Transaction) FindRejectedPut() *api.Error {
 	return nil
 }
 
-// FindUncheckedUniqueValue follows SetOwners. It refuses a new value in a unique index that is being built again, because
-// the index may still lack the entry of a row that has this value.
+// FindUncheckedUniqueValue follows SetOwners. A unique index that is being built again may still lack the entry of a row. So
+// it refuses a new value unless its predecessors show that no such row has it.
 func (t *Transaction) FindUncheckedUniqueValue() *api.Error {
 	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
-		result := t.keys[i].edit
-		if result == nil || result.indexes != t.getFirstKey(i).indexes {
-			continue
-		}
-		for _, owner := range result.owners {
-			if bytes.Equal(owner.Key, index.ProgressKey) && !index.DecodeProgress(owner.Value.Data).IsReady {
-				return api.Errorf(api.CodeRefused, "a unique index of table %q is being built again after a failover, and accepts no new "+
-					"value until then; 'quorate index list' shows its build", t.operations[i].Table).WithReason(api.ErrorIndexNotReady)
-			}
+		if result := t.keys[i].edit; result != nil && result.indexes == t.getFirstKey(i).indexes && result.hasUncheckedValue() {
+			return api.Errorf(api.CodeRefused, "a unique index of table %q is being built again after a failover, and cannot tell until "+
+				"then whether another row has this value; 'quorate index list' shows its build", t.operations[i].Table).
+				WithReason(api.ErrorIndexNotReady)
 		}
 	}
 	return nil
+}
+
+func (e *edit) hasUncheckedValue() bool {
+	owners, mayBeInUse := e.owners, false
+	for i := 0; len(owners) > 0; i++ {
+		change := &e.changes[i]
+		if !change.IsUnique() {
+			continue
+		}
+		row := &owners[0].Value
+		owners = owners[1:]
+		switch {
+		case change.checkedTable == 0:
+		case !bytes.Equal(change.Key, index.ProgressKey):
+			mayBeInUse = mayBeInUse || row.Found
+		case change.checkedTable != change.definition.Table:
+			mayBeInUse = mayBeInUse || !index.DecodeProgress(row.Data).IsReady
+		case index.DecodeProgress(row.Data).IsReady:
+			mayBeInUse = false
+		case mayBeInUse || len(change.definition.Predecessors) == 0:
+			return true
+		}
+	}
+	return false
 }
 
 // AppendOwnerReads follows ComputeEdits, and appends the reads of the unique entries whose owners are unknown.
@@ -203,7 +245,7 @@ func (t *Transaction) AppendOwnerReads(reads []storage.RowRead, options storedva
 		if result := t.keys[i].edit; result != nil && result.needsOwners {
 			for _, change := range result.changes {
 				if change.IsUnique() {
-					reads = append(reads, storage.RowRead{Table: change.definition.Table, Key: change.Key, Options: options})
+					reads = append(reads, storage.RowRead{Table: cmp.Or(change.checkedTable, change.definition.Table), Key: change.Key, Options: options})
 				}
 			}
 		}
@@ -252,7 +294,7 @@ func (w *indexWrites) addEdit(environment *Environment, result *edit) *logentry.
 	}
 	owners := result.owners
 	for _, change := range result.changes {
-		if change.readsProgress {
+		if change.checkedTable != 0 {
 			owners = owners[1:]
 			continue
 		}
