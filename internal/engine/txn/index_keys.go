@@ -2,35 +2,39 @@ package txn
 
 import (
 	"iter"
-
-	"github.com/gammazero/deque"
+	"math"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
-// A QUERY needs the overlay's entries of its index in key order. Most entries leave the overlay within milliseconds, and
-// no query of their index arrives meanwhile. So an entry is only queued, and a query sorts the queue of its index first.
-// See journal/documents-speed.md.
+// A QUERY needs the overlay's entries within its bounds. A B-tree of all entries costs several cache misses for each, twice,
+// although most leave the overlay within milliseconds and match no query. So the recent entries of an index are only
+// queued, with their prefixes, and a query scans that array. Only the entries that stay long, or that a query cannot tell
+// apart by their prefixes, move to a tree. See journal/documents-speed.md.
 
-// maxUnsortedKeyCount bounds the keys that one query sorts, to about 2 ms.
-const maxUnsortedKeyCount = 8192
+const (
+	// A query scans up to maxScannedKeyCount prefixes, in about 5 µs, and reads the keys of up to maxCandidateCount.
+	maxScannedKeyCount, maxCandidateCount = 4096, 64
+	// maxUnsortedKeyCount bounds the keys that one query sorts, to about 10 ms, unless one transaction has more.
+	maxUnsortedKeyCount = 32 << 10
+)
 
 // indexKeys holds the keys of pendingWrite.listIndexWrites by index.
 type indexKeys map[api.TableID]*keysOfIndex
 
 type keysOfIndex struct {
-	// sorted has the keys of the writes up to sortedIndex. unsorted has the later writes, in index order.
-	sorted           sortedKeys
-	sortedIndex      uint64
-	unsorted         deque.Deque[unsortedWrites]
-	unsortedKeyCount int
+	// sorted has the keys of the writes up to sortedIndex. unsorted has the later ones, in index order.
+	sorted      sortedKeys
+	sortedIndex uint64
+	unsorted    []unsortedKey
 }
 
-// unsortedWrites is consecutive writes to one index, of the entry at logIndex.
-type unsortedWrites struct {
+// unsortedKey belongs to the entry at logIndex.
+type unsortedKey struct {
+	prefix   keyPrefix
 	logIndex uint64
-	writes   []logentry.Write
+	write    *logentry.Write
 }
 
 // splitByTable yields the longest sequences of consecutive writes to one table.
@@ -56,12 +60,13 @@ func (k indexKeys) addWrite(pending *pendingWrite) {
 			keys = &keysOfIndex{sorted: newSortedKeys()}
 			k[writes[0].Table] = keys
 		}
-		// All writes of one entry are sorted together, so only a later entry makes room.
-		for keys.unsortedKeyCount > maxUnsortedKeyCount && keys.unsorted.Front().logIndex < pending.Index {
+		// All keys of one entry are sorted together, so only a later entry makes room.
+		for len(keys.unsorted) > maxUnsortedKeyCount && keys.unsorted[0].logIndex < pending.Index {
 			keys.sortEntry()
 		}
-		keys.unsorted.PushBack(unsortedWrites{pending.Index, writes})
-		keys.unsortedKeyCount += len(writes)
+		for i := range writes {
+			keys.unsorted = append(keys.unsorted, unsortedKey{newKeyPrefix(writes[i].Key), pending.Index, &writes[i]})
+		}
 	}
 }
 
@@ -72,34 +77,74 @@ func (k indexKeys) removeWrite(pending *pendingWrite) {
 			keys.sorted.removeWrites(writes)
 			continue
 		}
-		for keys.unsorted.Front().logIndex < pending.Index { // An aborted or a suspended write stays longer.
+		for keys.unsorted[0].logIndex < pending.Index { // An aborted or a suspended write stays longer.
 			keys.sortEntry()
 		}
-		keys.unsortedKeyCount -= len(keys.unsorted.PopFront().writes)
+		keys.removeUnsorted(len(writes))
 	}
 }
 
-// sortEntry sorts the writes of the oldest unsorted entry.
+func (k *keysOfIndex) removeUnsorted(count int) {
+	clear(k.unsorted[:count])
+	k.unsorted = k.unsorted[count:]
+}
+
+// sortEntry sorts the keys of the oldest unsorted entry.
 func (k *keysOfIndex) sortEntry() {
-	k.sortedIndex = k.unsorted.Front().logIndex
-	for k.unsorted.Len() > 0 && k.unsorted.Front().logIndex == k.sortedIndex {
-		writes := k.unsorted.PopFront().writes
-		k.sorted.addWrites(writes)
-		k.unsortedKeyCount -= len(writes)
+	k.sortedIndex = k.unsorted[0].logIndex
+	for len(k.unsorted) > 0 && k.unsorted[0].logIndex == k.sortedIndex {
+		k.sorted.addWrite(k.unsorted[0].write)
+		k.removeUnsorted(1)
 	}
 }
 
-// sortKeys returns all keys of an index.
-func (k indexKeys) sortKeys(index api.TableID) sortedKeys {
-	keys := k[index]
+// appendCandidates appends the unsorted writes that may be in the span of selector. It sorts them all instead
+// if there are more than maxCandidateCount.
+func (k *keysOfIndex) appendCandidates(candidates []*logentry.Write, selector *keySelector) []*logentry.Write {
+	for len(k.unsorted) > maxScannedKeyCount {
+		k.sortEntry()
+	}
+	start, end := newKeyPrefix(selector.start), newKeyPrefix(selector.end)
+	if len(selector.end) == 0 {
+		end = keyPrefix{math.MaxUint64, math.MaxUint64}
+	}
+	for i := 0; i < len(k.unsorted) && len(candidates) <= maxCandidateCount; i++ {
+		// One comparison, whose result is predictable, rejects most keys.
+		if key := &k.unsorted[i]; key.prefix[0]-start[0] <= end[0]-start[0] && !key.prefix.isLess(start) && !end.isLess(key.prefix) {
+			candidates = append(candidates, key.write)
+		}
+	}
+	if len(candidates) <= maxCandidateCount {
+		return candidates
+	}
+	for len(k.unsorted) > 0 {
+		k.sortEntry()
+	}
+	return nil
+}
+
+// selectKeys offers selector the keys of its index.
+func (k indexKeys) selectKeys(selector *keySelector) {
+	if keys := k[selector.table]; keys != nil {
+		var array [maxCandidateCount + 1]*logentry.Write
+		for _, write := range keys.appendCandidates(array[:0], selector) {
+			selector.addKey(write.Table, write.Key)
+		}
+		keys.sorted.selectKeys(selector)
+	}
+}
+
+// countKeys returns at least the number of keys in the span of selector, up to maxCount.
+func (k indexKeys) countKeys(selector *keySelector, maxCount int) (count int) {
+	keys := k[selector.table]
 	if keys == nil {
-		return noKeys
+		return 0
 	}
-	for keys.unsorted.Len() > 0 {
-		keys.sortEntry()
+	var array [maxCandidateCount + 1]*logentry.Write
+	for _, write := range keys.appendCandidates(array[:0], selector) {
+		if selector.containsKey(write.Table, write.Key) {
+			count++
+		}
 	}
-	return keys.sorted
+	return min(count+keys.sorted.countKeys(selector, maxCount), maxCount)
 }
-
-// noKeys is never changed.
-var noKeys = newSortedKeys()

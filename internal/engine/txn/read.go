@@ -19,7 +19,7 @@ func (s *Sequencer) countSpareRows(r *prefetchedRequest) int {
 	maxCount := r.ReplyByteLimit / spareRowBytes
 	if r.Kind == api.KindQuery {
 		selector := keySelector{table: r.tables.Index, start: r.Key, end: r.End, isReverse: r.Reverse}
-		return 1 + s.overlay.indexKeys.sortKeys(r.tables.Index).countKeys(&selector, maxCount)
+		return 1 + s.overlay.indexKeys.countKeys(&selector, maxCount)
 	}
 	return minSpareRows + min(s.overlay.deleteCount, maxCount)
 }
@@ -84,7 +84,7 @@ func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []
 		selector.end = r.page.Next
 	}
 	if r.Kind == api.KindQuery {
-		s.overlay.indexKeys.sortKeys(table).selectKeys(&selector)
+		s.overlay.indexKeys.selectKeys(&selector)
 	} else {
 		s.overlay.selectRowKeys(&selector)
 	}

@@ -12,27 +12,35 @@ import (
 // sortedKeys holds written keys in order, so that a range visits only its own.
 type sortedKeys struct{ tree *btree.BTreeG[countedKey] }
 
+// keyPrefix is a key's first bytes, padded with zeros. It decides most comparisons, without a cache miss on the key.
+type keyPrefix [2]uint64
+
+func newKeyPrefix(key []byte) keyPrefix {
+	var padded [16]byte
+	copy(padded[:], key)
+	return keyPrefix{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+}
+
+func (p keyPrefix) isLess(other keyPrefix) bool {
+	return p[0] < other[0] || (p[0] == other[0] && p[1] < other[1])
+}
+
 type countedKey struct {
-	// prefix is the key's first bytes, padded with zeros. It decides most comparisons, without a cache miss on the key.
-	prefix [2]uint64
+	prefix keyPrefix
 	tableKey
 	writeCount int
 }
 
 func newCountedKey(key tableKey, writeCount int) countedKey {
-	var padded [16]byte
-	copy(padded[:], key.key)
-	return countedKey{[2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}, key, writeCount}
+	return countedKey{newKeyPrefix(key.key), key, writeCount}
 }
 
 func isKeyLess(left, right countedKey) bool {
 	switch {
 	case left.table != right.table:
 		return left.table < right.table
-	case left.prefix[0] != right.prefix[0]:
-		return left.prefix[0] < right.prefix[0]
-	case left.prefix[1] != right.prefix[1]:
-		return left.prefix[1] < right.prefix[1]
+	case left.prefix != right.prefix:
+		return left.prefix.isLess(right.prefix)
 	default:
 		return bytes.Compare(left.key, right.key) < 0
 	}
@@ -42,13 +50,17 @@ func newSortedKeys() sortedKeys {
 	return sortedKeys{btree.NewBTreeGOptions(isKeyLess, btree.Options{NoLocks: true})}
 }
 
-// addWrites and removeWrites search once for a key that has a single write.
 func (s sortedKeys) addWrites(writes []logentry.Write) {
 	for i := range writes {
-		key := tableKey{writes[i].Table, writes[i].Key}
-		if previous, isReplaced := s.tree.Set(newCountedKey(key, 1)); isReplaced {
-			s.tree.Set(newCountedKey(key, previous.writeCount+1))
-		}
+		s.addWrite(&writes[i])
+	}
+}
+
+// addWrite and removeWrites search once for a key that has a single write.
+func (s sortedKeys) addWrite(write *logentry.Write) {
+	key := tableKey{write.Table, write.Key}
+	if previous, isReplaced := s.tree.Set(newCountedKey(key, 1)); isReplaced {
+		s.tree.Set(newCountedKey(key, previous.writeCount+1))
 	}
 }
 

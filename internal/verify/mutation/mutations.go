@@ -432,7 +432,7 @@ var mutations = []mutation{
 	{"build_depends_on_changed_row", "engine/txn/index_build.go", "row.key, &s.dependencies)", "row.key, nil)"},
 	disableCondition("build_restarts_after_abort", "engine/txn/index_build.go", "build.outcome.Error != nil"),
 	disableCondition("query_needs_ready_index", "engine/storeread/query.go", "!index.DecodeProgress(progress.Data).IsReady"),
-	{"query_follows_overlay_entries", "engine/txn/read.go", "s.overlay.indexKeys.sortKeys(table).selectKeys(&selector)", ""},
+	{"query_follows_overlay_entries", "engine/txn/read.go", "s.overlay.indexKeys.selectKeys(&selector)", ""},
 	{"query_follows_overlay_rows", "engine/txn/query.go", "s.readKey(&key, name)", ""},
 	disableCondition("local_query_reads_one_state", "engine/storeread/query.go", "applied.Less(row.Version)"),
 	forceCondition("fenced_query_rereads_index", "engine/storeread/query.go", "!isFenced"),
