@@ -15,6 +15,13 @@ import (
 	"github.com/tervola/quorate/internal/storage/encryption"
 )
 
+const (
+	// transactionsPerConnection keep a connection busy.
+	transactionsPerConnection = 4
+	// importGCPercent avoids dozens of collections a second, since an import keeps only its window in memory.
+	importGCPercent = 400
+)
+
 // ImportCommand is `quorate import`.
 type ImportCommand struct {
 	File      *os.File        `arg:"" help:"JSON Lines file with the fields table, key, value and optionally ttl_seconds or expires_at, or with table, key and delete; - is standard input."`
@@ -29,13 +36,28 @@ type ImportCommand struct {
 
 // Run implements the command.
 func (c *ImportCommand) Run(ctx context.Context, s *session) error {
+	options, err := c.GetClientOptions()
+	if err != nil {
+		return err
+	}
+	options.ClusterID = s.GetClusterID()
+	destination := &jsonl.SpreadDestination{Client: s.Client, Writers: []*client.Client{s.Client}}
+	for len(destination.Writers) < int(c.Parallel)/transactionsPerConnection {
+		writer, err := client.New(options)
+		if err != nil {
+			return err
+		}
+		defer writer.Close()
+		destination.Writers = append(destination.Writers, writer)
+	}
+	debug.SetGCPercent(importGCPercent)
 	totalBytes := int64(-1)
 	if info, err := c.File.Stat(); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 		totalBytes = info.Size()
 	}
 	bar := s.NewProgressBar("Importing", totalBytes)
 	input := io.TeeReader(console.NewInterruptibleReader(ctx, c.File), bar)
-	result, err := jsonl.Import(ctx, s.Client, input, jsonl.ImportOptions{
+	result, err := jsonl.Import(ctx, destination, input, jsonl.ImportOptions{
 		Table: c.Table, Scope: c.Scope, StartLine: int(c.StartLine), IfAbsent: c.IfAbsent,
 		RowsPerSecond: int(c.Rate), Concurrency: int(c.Parallel),
 	})

@@ -125,7 +125,7 @@ func Import(
 	return i.window.result, err
 }
 
-// inputLine is not empty. parseLines sets its row and err.
+// inputLine is not empty. startParsing sets its row and err.
 type inputLine struct {
 	number int
 	text   []byte
@@ -139,7 +139,9 @@ func (i *importer) importLines(ctx context.Context, input io.Reader) error {
 	i.isUTF16 = string(prefix) == "\xff\xfe" || string(prefix) == "\xfe\xff"
 	scanner := bufio.NewScanner(transform.NewReader(buffered, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxLineBytes)
+	// previous is parsed while block is read.
 	var block []inputLine
+	previous := startParsing(nil)
 	lineNumber, byteCount := 1, 0
 	// After an interrupted read, the scanner returns the incomplete line.
 	for ; scanner.Scan() && ctx.Err() == nil; lineNumber++ {
@@ -148,13 +150,18 @@ func (i *importer) importLines(ctx context.Context, input io.Reader) error {
 			byteCount += len(line)
 		}
 		if byteCount >= blockBytes || len(block) > i.window.maxBatchRows {
-			if err := i.importBlock(ctx, block); err != nil {
+			current := startParsing(block)
+			if err := i.importBlock(ctx, previous); err != nil {
 				return err
 			}
-			block, byteCount = block[:0], 0
+			block, previous, byteCount = previous.lines[:0], current, 0
 		}
 	}
-	switch err := cmp.Or(i.importBlock(ctx, block), context.Cause(ctx)); {
+	err := i.importBlock(ctx, previous)
+	if err == nil {
+		err = i.importBlock(ctx, startParsing(block))
+	}
+	switch err := cmp.Or(err, context.Cause(ctx)); {
 	case err != nil && ctx.Err() != nil:
 		return fmt.Errorf("line %d: %w", lineNumber, context.Cause(ctx))
 	case err != nil:
@@ -171,21 +178,28 @@ func (i *importer) importLines(ctx context.Context, input io.Reader) error {
 	return nil
 }
 
-// parseLines uses every core, since one would be the limit of the import.
-func parseLines(lines []inputLine) {
-	var parsers sync.WaitGroup
+// parsedBlock is complete once its parsers have ended.
+type parsedBlock struct {
+	lines   []inputLine
+	parsers sync.WaitGroup
+}
+
+// startParsing uses every core, since one would be the limit of the import.
+func startParsing(lines []inputLine) *parsedBlock {
+	block := &parsedBlock{lines: lines}
 	for part := range slices.Chunk(lines, len(lines)/runtime.GOMAXPROCS(0)+1) {
-		parsers.Go(func() {
+		block.parsers.Go(func() {
 			for j := range part {
 				part[j].row, part[j].err = parseLine(part[j].text)
 			}
 		})
 	}
-	parsers.Wait()
+	return block
 }
 
-func (i *importer) importBlock(ctx context.Context, lines []inputLine) error {
-	parseLines(lines)
+func (i *importer) importBlock(ctx context.Context, block *parsedBlock) error {
+	block.parsers.Wait()
+	lines := block.lines
 	for j := range lines {
 		parsed := &lines[j].row
 		parsed.table, parsed.lineNumber = cmp.Or(i.options.Table, parsed.table), lines[j].number

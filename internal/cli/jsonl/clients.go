@@ -1,0 +1,24 @@
+package jsonl
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/tervola/quorate/client"
+)
+
+// SpreadDestination commits through several clients in turn. A client.Client has one connection for a scope, whose
+// transactions the server parses and compresses on one core.
+type SpreadDestination struct {
+	// Client serves all other calls. It and Writers have one cluster and one user.
+	*client.Client
+	Writers     []*client.Client
+	commitCount atomic.Uint64
+}
+
+// Commit implements Destination.
+func (d *SpreadDestination) Commit(
+	ctx context.Context, options client.WriteOptions, operations ...client.Operation,
+) (client.Receipt, error) {
+	return d.Writers[d.commitCount.Add(1)%uint64(len(d.Writers))].Commit(ctx, options, operations...)
+}
