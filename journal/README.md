@@ -64,6 +64,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Scope holds](scope-holds.md) | One hold for each step instead of four for each replica, and the strict receipts that it costs |
 | [Advice on a timeout](scope-advice.md) | Replaying the monitor under 52 timeouts; why nothing can be interpolated |
 | [History](history.md) | Samples and events that outlast leaders, without a quorum |
+| [Outage intervals](outage-intervals.md) | Each leader records when no write could commit, from the last inherited frame on |
 | [Hot keys](hot-keys.md) | Separate samples of operations and conflicts, at a fixed cost |
 | [Table sizes](table-sizes.md) | Scanning a sample of the keys, and the biases that were found |
 | [Catch-up pacing](catch-up-pacing.md) | How fast a returning replica is fed |
