@@ -118,6 +118,15 @@ func TestProtocolErrorFollowsEarlierRepliesAndCloses(t *testing.T) {
 	})
 }
 
+func TestArgumentCountAboveTheDocumentedLimitIsNamed(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *respservertest.Client) {
+		client := dial()
+		require.Equal(t, expectedReceipt, client.RunInline("PUT t k v\r\n*32769"))
+		require.Contains(t, client.ReadReply(), "command has 32769 arguments; the limit is 32768")
+		client.RequireEOF()
+	})
+}
+
 func TestShutdownAnswersReceivedCommands(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *respservertest.Client) {
 		client, idle := dial(), dial()

@@ -94,7 +94,7 @@ func TestChangesNeedTheAdminRight(t *testing.T) {
 		api.AdminScopeDegrade, api.AdminScopeRestore, api.AdminUserList, api.AdminUserCreate, api.AdminUserAlter,
 		api.AdminUserDrop,
 		api.AdminNodeAdd, api.AdminNodeRemove, api.AdminDeclareLost, api.AdminSwitchover, api.AdminVerify,
-		api.AdminLossAcknowledge,
+		api.AdminLossAcknowledge, api.AdminHotKeys,
 		api.AdminUpgradeFinalize,
 	} {
 		_, err := cluster.Handle(t.Context(), "app", operation, nil)

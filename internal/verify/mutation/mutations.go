@@ -18,6 +18,8 @@ var mutations = []mutation{
 	disableCondition("audit_redacts_arguments", "base/audit/record.go", "!slices.Contains(publicFields, strings.ToLower(fmt.Sprint(name)))"),
 	disableCondition("audit_limits_an_address", "base/audit/window.go", "w.classCounts[own] >= maxAddressFailureCount"),
 	forceCondition("reports_mask_tables", "metadata/auth/visibility.go", "!v.HidesTable(AllTables)"),
+	{"hot_keys_need_admin", "node/admin/admin.go", "newClusterOperation((*call).listHotKeys)", "newOperation((*call).listHotKeys)"},
+	{"slow_writes_omit_rows", "api/slowwrites.go", "request.Rows = nil", ""},
 	// Routers' sessions.
 	disableCondition("token_is_verified", "metadata/auth/token.go", "!hmac.Equal(token, IssueToken(state, identity, password))"),
 	{"unknown_session_is_denied", "frontend/linkserver/sessions.go", `request.Author = "", auth.DeniedCredential, nil`, `request.Author = "", 0, nil`},
