@@ -21,6 +21,7 @@ Conflicts rank first, but take at most half of the list. A weighted sum would ne
 The samples hold users' keys. So they stay out of the history, whose records are copied to every node and saved, and the asked node fetches the ranking from the leader.
 
 **Cost.** `BenchmarkAddOperations` takes 10.5 ns for a transaction of two operations, with its share of the copies, on a shared machine. That is 0.1% of one core at 90,000 writes/s.
+In a profile of a leader at 20,000 bookings a second, with three nodes on four shared cores, it had 0.02 of 14.8 s, or 0.14%. Beside that load, a row that got 4 conflicts a second ranked first after 0.8 s.
 
 ## Keys in `slow-requests`
 
