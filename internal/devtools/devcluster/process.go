@@ -21,6 +21,10 @@ import (
 const (
 	stopTimeout     = 8 * time.Second
 	maxLogLineBytes = 2048
+	// runtimeSettings equals that of deploy/quorate@.service. The Go runtime's monitor thread sleeps while a process is idle,
+	// and each log write wakes it to poll every 20 µs. With a scheduler trace it never sleeps, so its period grows to 10 ms
+	// and stays there. The trace's interval is the longest possible, 25 days. See journal/replica-wakeups.md.
+	runtimeSettings = "GODEBUG=schedtrace=2147483647"
 )
 
 type supervisedNode struct {
@@ -71,7 +75,8 @@ func (c *Cluster) startProcess(n *supervisedNode) error {
 	defer func() { _ = logFile.Close() }()
 	command := NewCommand(c.ctx, c.options.OpenFileLimit, c.options.Executable, c.listArguments(n))
 	// The last value of a variable wins, so a GOMAXPROCS in the supervisor's environment overrides this one.
-	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", computeThreadLimit(len(c.nodes)))}, os.Environ()...)
+	threadLimit := fmt.Sprintf("GOMAXPROCS=%d", computeThreadLimit(len(c.nodes)))
+	command.Env = append([]string{threadLimit, runtimeSettings}, os.Environ()...)
 	// Its own process group keeps the terminal's signals from the node.
 	command.Stdout = logFile
 	command.Stderr = logFile

@@ -54,6 +54,7 @@ start_server() {
     (
       [[ -z ${memory_group:-} ]] || echo $BASHPID >"$memory_group/cgroup.procs"
       echo $BASHPID >"$work_directory/server.pid"
+      export GODEBUG=${GODEBUG:-schedtrace=2147483647} # As in deploy/quorate@.service.
       exec "$server_binary" serve --insecure --config "$work_directory/cluster.toml" --node "${node_names[MACHINE_INDEX]}" \
         --data-dir "$work_directory/data" ${SERVER_OPTIONS:-}
     ) &
