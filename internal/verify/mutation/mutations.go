@@ -425,7 +425,7 @@ var mutations = []mutation{
 	{"fence_refuses_indexed_write", "engine/txn/checks.go", " && t.indexes == nil", ""},
 	{"unique_owner_follows_overlay", "engine/txn/index_writes.go", "s.readKey(&key, read.Key)", ""},
 	{"removal_keeps_other_owner", "engine/txn/evaluate/indexes.go", "owner.Value.Found &&", "!change.isRemoval && owner.Value.Found &&"},
-	{"expiry_removes_entries", "engine/txn/evaluate/expiry.go", "indexed.addEdit(environment, result)", "_ = result"},
+	{"expiry_removes_entries", "engine/txn/evaluate/expiry.go", "indexed.addEdit(environment, &t.keys[0])", ""},
 	{"merge_ignores_index_tables", "engine/merge/evidence.go", "write.ListRowWrites()", "write.Writes"},
 	disableCondition("build_awaits_earlier_writes", "engine/txn/index_build.go", "s.appliedIndex < build.barrierIndex"),
 	disableCondition("build_awaits_suspended_writes", "engine/txn/index_build.go", "logIndex <= lastIndex"),

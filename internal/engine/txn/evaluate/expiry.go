@@ -16,9 +16,9 @@ func (t *Transaction) EvaluateExpiry(environment *Environment, passedMillis int6
 	write := t.getWrite(0)
 	write.Value = current.Data
 	write.ExpiresAt = current.ExpiresAt
-	if result := t.keys[0].edit; result != nil {
+	if t.keys[0].edit != nil {
 		var indexed indexWrites
-		indexed.addEdit(environment, result) // The removal of one row's entries has no conflict.
+		indexed.addEdit(environment, &t.keys[0]) // The removal of one row's entries has no conflict.
 		t.entry.Writes = append(t.entry.Writes, indexed.writes...)
 	}
 	return true

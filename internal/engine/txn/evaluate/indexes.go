@@ -274,9 +274,11 @@ func (t *Transaction) SetOwners(reads []storage.RowRead) []storage.RowRead {
 type indexWrites struct {
 	writes    []logentry.Write
 	byteCount int
-	// offsets covers the first mappedCount writes. The changes of one edit have distinct keys, so most evaluations need none.
-	offsets     map[indexKey]int
-	mappedCount int
+	// offsets covers the first mappedCount writes, and the unique ones except unmappedUnique. The changes of one edit have
+	// distinct keys, and the edits of two rows share only unique ones. So most evaluations need no map.
+	offsets        map[indexKey]int
+	mappedCount    int
+	unmappedUnique []int
 }
 
 type indexKey struct {
@@ -284,14 +286,23 @@ type indexKey struct {
 	key   string
 }
 
-// addEdit adds the changes of result, or returns why they fail. It names no other row.
-func (w *indexWrites) addEdit(environment *Environment, result *edit) *logentry.Conflict {
-	for ; w.mappedCount < len(w.writes); w.mappedCount++ {
-		if w.offsets == nil {
-			w.offsets = map[indexKey]int{}
-		}
-		w.offsets[indexKey{w.writes[w.mappedCount].Table, string(w.writes[w.mappedCount].Key)}] = w.mappedCount
+func (w *indexWrites) mapWrite(offset int) {
+	if w.offsets == nil {
+		w.offsets = map[indexKey]int{}
 	}
+	w.offsets[indexKey{w.writes[offset].Table, string(w.writes[offset].Key)}] = offset
+}
+
+// addEdit adds the changes of the edit of key, or returns why they fail. It names no other row.
+func (w *indexWrites) addEdit(environment *Environment, key *Key) *logentry.Conflict {
+	for ; key.isWritten && w.mappedCount < len(w.writes); w.mappedCount++ {
+		w.mapWrite(w.mappedCount)
+	}
+	for _, offset := range w.unmappedUnique {
+		w.mapWrite(offset)
+	}
+	w.unmappedUnique = w.unmappedUnique[:0]
+	result := key.edit
 	owners := result.owners
 	for _, change := range result.changes {
 		if change.checkedTable != 0 {
@@ -302,7 +313,10 @@ func (w *indexWrites) addEdit(environment *Environment, result *edit) *logentry.
 		if !change.isRemoval {
 			write.Value = change.Value
 		}
-		offset, isWritten := w.offsets[indexKey{write.Table, string(write.Key)}]
+		offset, isWritten := 0, false
+		if key.isWritten || change.IsUnique() {
+			offset, isWritten = w.offsets[indexKey{write.Table, string(write.Key)}]
+		}
 		if change.IsUnique() {
 			owner := owners[0]
 			if owners = owners[1:]; isWritten {
@@ -319,6 +333,9 @@ func (w *indexWrites) addEdit(environment *Environment, result *edit) *logentry.
 		if isWritten {
 			w.writes[offset] = write
 		} else {
+			if change.IsUnique() {
+				w.unmappedUnique = append(w.unmappedUnique, len(w.writes))
+			}
 			w.writes = append(w.writes, write)
 		}
 		if w.byteCount += change.GetSize(); w.byteCount > api.MaxIndexChangeBytes {

@@ -17,6 +17,7 @@ package evaluate
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/document"
@@ -174,14 +175,14 @@ func (t *Transaction) ListEvaluatedOperations() []api.Operation {
 func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict *logentry.Conflict) {
 	var indexed indexWrites
 	if !t.isStatic {
-		t.entry.Writes = t.entry.ListRowWrites()
+		t.entry.Writes = slices.Grow(t.entry.ListRowWrites(), t.CountIndexChanges()) // The caller may have reserved that.
 		t.entry.Results = t.entry.Results[:0]
-		indexed.writes = t.entry.Writes[len(t.entry.Writes):] // The caller may have reserved CountIndexChanges elements.
+		indexed.writes = t.entry.Writes[len(t.entry.Writes):]
 		work := document.Work{Limit: MaxWork}
 		for i := range t.operations {
 			conflict := t.evaluateOperation(environment, i, &work)
 			if result := t.keys[i].edit; conflict == nil && result != nil && len(result.changes) > 0 {
-				conflict = indexed.addEdit(environment, result)
+				conflict = indexed.addEdit(environment, &t.keys[i])
 			}
 			if conflict != nil {
 				conflict.Operation = i + 1
