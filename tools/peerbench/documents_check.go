@@ -17,7 +17,8 @@ func checkCustomerPage(customer string, rows []bookingFields) error {
 	isOrdered := slices.IsSortedFunc(rows, func(left, right bookingFields) int { return cmp.Compare(left.Status, right.Status) })
 	hasForeignRow := slices.ContainsFunc(rows, func(row bookingFields) bool { return row.Customer != customer })
 	if len(rows) != queryRowCount || hasForeignRow || !isOrdered {
-		return fmt.Errorf("wrong answer: expected %d bookings of customer %s in the order of their statuses, got %+v", queryRowCount, customer, rows)
+		return fmt.Errorf("wrong answer for customer %s: %d rows (expected %d), ordered=%t, foreign=%t",
+			customer, len(rows), queryRowCount, isOrdered, hasForeignRow)
 	}
 	return nil
 }
