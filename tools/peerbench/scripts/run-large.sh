@@ -2,12 +2,12 @@
 # Runs the booking workload on large data: three data nodes, each in a memory control group, a witness and ROUTER_COUNT
 # routers on one machine, with a switchover halfway. The first run preloads WORK_DIRECTORY, and later ones reuse it.
 # It needs root. The nodes and the generator are the quorate in PATH, and use 100 loopback ports from BASE_PORT.
-# Optional: MEMORY_LIMIT_MIB, KEY_COUNT (half of the rows), RATE, DURATION_SECONDS, CONNECTION_COUNT, SERVER_OPTIONS, BENCH_OPTIONS.
+# Optional: WORKLOAD, MEMORY_LIMIT_MIB, KEY_COUNT (half of the rows), RATE, DURATION_SECONDS, CONNECTION_COUNT, SERVER_OPTIONS, BENCH_OPTIONS.
 set -euo pipefail
 (($# == 1)) || { echo "usage: $0 WORK_DIRECTORY" >&2; exit 2; }
 work_directory=$1 script_directory=$(dirname "$0")
 base_port=${BASE_PORT:-25000} duration=${DURATION_SECONDS:-120} node_names=(a1 b1 c1 w1)
-data_flags=(--keys "${KEY_COUNT:-9000000}" --uuid-keys --steady-rows --quiet)
+data_flags=(--workload "${WORKLOAD:-booking}" --keys "${KEY_COUNT:-9000000}" --uuid-keys --steady-rows --quiet)
 export QUORATE_ADDR=127.0.0.1:$base_port
 ulimit -n "$(ulimit -Hn)"
 mkdir -p "$work_directory"
