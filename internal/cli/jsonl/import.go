@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -93,6 +94,8 @@ type importer struct {
 	// whose tables must have the same one. The leader applies the present default.
 	defaultScopes map[string]string
 	isUTF16       bool
+	// lastBlock runs importBlock while the next block is read. The fields below belong to it meanwhile.
+	lastBlock errgroup.Group
 	// batch is the one being filled.
 	batch  *batch
 	window *window
@@ -125,7 +128,7 @@ func Import(
 	return i.window.result, err
 }
 
-// inputLine is not empty. startParsing sets its row and err.
+// inputLine is not empty. startBlock sets its row and err.
 type inputLine struct {
 	number int
 	text   []byte
@@ -139,9 +142,7 @@ func (i *importer) importLines(ctx context.Context, input io.Reader) error {
 	i.isUTF16 = string(prefix) == "\xff\xfe" || string(prefix) == "\xfe\xff"
 	scanner := bufio.NewScanner(transform.NewReader(buffered, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxLineBytes)
-	// previous is parsed while block is read.
 	var block []inputLine
-	previous := startParsing(nil)
 	lineNumber, byteCount := 1, 0
 	// After an interrupted read, the scanner returns the incomplete line.
 	for ; scanner.Scan() && ctx.Err() == nil; lineNumber++ {
@@ -150,18 +151,13 @@ func (i *importer) importLines(ctx context.Context, input io.Reader) error {
 			byteCount += len(line)
 		}
 		if byteCount >= blockBytes || len(block) > i.window.maxBatchRows {
-			current := startParsing(block)
-			if err := i.importBlock(ctx, previous); err != nil {
+			if err := i.startBlock(ctx, block); err != nil {
 				return err
 			}
-			block, previous, byteCount = previous.lines[:0], current, 0
+			block, byteCount = make([]inputLine, 0, len(block)), 0
 		}
 	}
-	err := i.importBlock(ctx, previous)
-	if err == nil {
-		err = i.importBlock(ctx, startParsing(block))
-	}
-	switch err := cmp.Or(err, context.Cause(ctx)); {
+	switch err := cmp.Or(i.startBlock(ctx, block), i.lastBlock.Wait(), context.Cause(ctx)); {
 	case err != nil && ctx.Err() != nil:
 		return fmt.Errorf("line %d: %w", lineNumber, context.Cause(ctx))
 	case err != nil:
@@ -178,28 +174,28 @@ func (i *importer) importLines(ctx context.Context, input io.Reader) error {
 	return nil
 }
 
-// parsedBlock is complete once its parsers have ended.
-type parsedBlock struct {
-	lines   []inputLine
-	parsers sync.WaitGroup
-}
-
-// startParsing uses every core, since one would be the limit of the import.
-func startParsing(lines []inputLine) *parsedBlock {
-	block := &parsedBlock{lines: lines}
+// startBlock parses lines on every core, since one would be the limit of the import. It imports them in the background
+// once the previous block is done, or returns the error of that one.
+func (i *importer) startBlock(ctx context.Context, lines []inputLine) error {
+	var parsers sync.WaitGroup
 	for part := range slices.Chunk(lines, len(lines)/runtime.GOMAXPROCS(0)+1) {
-		block.parsers.Go(func() {
+		parsers.Go(func() {
 			for j := range part {
 				part[j].row, part[j].err = parseLine(part[j].text)
 			}
 		})
 	}
-	return block
+	if err := i.lastBlock.Wait(); err != nil {
+		return err
+	}
+	i.lastBlock.Go(func() error {
+		parsers.Wait()
+		return i.importBlock(ctx, lines)
+	})
+	return nil
 }
 
-func (i *importer) importBlock(ctx context.Context, block *parsedBlock) error {
-	block.parsers.Wait()
-	lines := block.lines
+func (i *importer) importBlock(ctx context.Context, lines []inputLine) error {
 	for j := range lines {
 		parsed := &lines[j].row
 		parsed.table, parsed.lineNumber = cmp.Or(i.options.Table, parsed.table), lines[j].number
