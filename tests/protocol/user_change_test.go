@@ -24,6 +24,8 @@ type delayingProxy struct {
 	advertised atomic.Pointer[string]
 	// gates maps a text to a channel. A connection that sends the text forwards nothing further until that is closed.
 	gates sync.Map
+	// hasDelayed says that some input has reached a gate.
+	hasDelayed atomic.Bool
 }
 
 func startDelayingProxy(t *testing.T, target string) *delayingProxy {
@@ -60,6 +62,7 @@ func (p *delayingProxy) forwardConnection(ctx context.Context, accepted net.Conn
 	copyChunks(dialed, accepted, func(chunk []byte) []byte {
 		for text, gate := range p.gates.Range {
 			if bytes.Contains(chunk, []byte(text.(string))) {
+				p.hasDelayed.Store(true)
 				select {
 				case <-gate.(chan struct{}):
 				case <-ctx.Done():
@@ -111,7 +114,7 @@ func TestUnknownWriteDoesNotFollowALaterUsersWrite(t *testing.T) {
 			releaseWrite := proxy.delayText("earlier")
 			connection.sendLine("PUT bookings k earlier")
 			if isDropped {
-				time.Sleep(300 * time.Millisecond) // The router sends the write meanwhile.
+				require.Eventually(t, proxy.hasDelayed.Load, waitTimeout, pollInterval)
 				direct.requireSuccess(`ADMIN user.drop '{"name": "app"}'`)
 			}
 			require.Regexp(t, "^UNKNOWN", connection.readReply().GetText())
