@@ -19,6 +19,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/router"
@@ -157,9 +158,17 @@ func (c *fencedCluster) waitForStatus(isExpected func(client.Status) bool) (stat
 
 func isUnfenced(status client.Status) bool { return len(status.Fences) == 0 }
 
+// hasRow repeats only a refusal with reason=no_leader, which a stall of the machine can cause at any time.
 func (c *fencedCluster) hasRow(index int) bool {
 	key, value := formatRow(index)
-	return c.survivor.requireSuccess("GET", "bookings", key).GetField("value").GetText() == value
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(pollInterval) {
+		reply := c.survivor.runCommand("GET", "bookings", key)
+		if reply.Type != resp.TypeError {
+			return reply.GetField("value").GetText() == value
+		}
+		require.Regexp(c.t, `^REFUSED .*reason=no_leader`, reply.GetText())
+		require.True(c.t, time.Now().Before(deadline), reply.GetText())
+	}
 }
 
 func (c *fencedCluster) requireMerge() {
