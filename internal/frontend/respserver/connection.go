@@ -68,6 +68,8 @@ type connection struct {
 	// These fields belong to the loop.
 	session        gateway.Session
 	listedForFlush bool
+	// readyBytes estimates the replies that have become ready since the connection was listed.
+	readyBytes int
 
 	// These fields belong to the reader.
 	connectionMode

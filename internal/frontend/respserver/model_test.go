@@ -90,6 +90,7 @@ func (m *serverModel) connect(user string) *modelClient {
 		server: m.Server, service: m.service, accepted: accepted, context: accepted.Context, stream: &client.replies,
 		isIdentified: true, admission: m.service.NewAdmission(accepted), connectionMode: newConnectionMode(),
 	}
+	client.pipeline.shrunk.L = &client.pipeline.mutex
 	client.outputHold.Pool = &m.service.Output.Pool
 	client.identity, client.owner.User = auth.Identity{Name: user}, user
 	return client
@@ -120,7 +121,7 @@ func (m *serverModel) listStartedCalls() []*gateway.Call {
 
 func (l *flushList) flushInline() {
 	for _, c := range l.connections {
-		c.listedForFlush = false
+		c.listedForFlush, c.readyBytes = false, 0
 		c.flushReplies()
 	}
 	*l = flushList{}
