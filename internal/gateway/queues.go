@@ -17,7 +17,8 @@ type sendQueues struct {
 	backlog deque.Deque[*Call]
 	// bulk, congested and pipelined hold no empty queue. The queues in congested return to bulk once per tickInterval.
 	// pipelined holds those whose first call needs the pipeline window, so neither window blocks the other's calls.
-	bulk, congested, pipelined deque.Deque[*bulkQueue]
+	bulk, pipelined roundRobin
+	congested       deque.Deque[*bulkQueue]
 	// blocked holds the queues whose first call waits for its session's calls at the leader, as waiting.go explains.
 	blocked deque.Deque[*bulkQueue]
 	// bySession lacks the queues of calls without a Session, which have one each.
@@ -173,12 +174,16 @@ func (q *sendQueues) scheduleQueue(queue *bulkQueue) {
 // visitQueues lets visit remove calls from each bulk queue, and keeps the order of the queues.
 func (q *sendQueues) visitQueues(visit func(queue *bulkQueue)) {
 	q.resumeCongested()
-	for _, list := range []*deque.Deque[*bulkQueue]{&q.blocked, &q.bulk, &q.pipelined} {
-		for range list.Len() {
-			queue := list.PopFront()
-			visit(queue)
-			q.scheduleQueue(queue)
+	queues := q.blocked.AppendToSlice(nil)
+	q.blocked.Clear()
+	for _, list := range []*roundRobin{&q.bulk, &q.pipelined} {
+		for list.Len() > 0 {
+			queues = append(queues, list.PopFront())
 		}
+	}
+	for _, queue := range queues {
+		visit(queue)
+		q.scheduleQueue(queue)
 	}
 }
 

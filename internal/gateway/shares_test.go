@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 )
 
 func withUser(user string, request api.Request) api.Request {
@@ -56,4 +57,44 @@ func TestOnlyTheClientThatFillsTheMemoryIsRefused(t *testing.T) {
 		f.submitRequest(new(Session), withUser("light", newPut("other user", 500<<10)))
 		require.Len(t, f.done, 1)
 	}
+}
+
+func TestUserWithManyConnectionsGetsOneTurnOfTheLargeWindow(t *testing.T) {
+	f := newFixture(t, Config{Options: Options{LargeReadBytes: 1}})
+	for range 250 {
+		f.submitRequest(&Session{getReplyBytes: api.MaxValueBytes}, withUser("heavy", newGet("heavy")))
+	}
+	f.submitRequest(new(Session), withUser("light", newPut("light", api.MaxValueBytes)))
+	var keys []string
+	for range 2 {
+		requests := f.runConnected(2 * tickInterval)
+		keys = append(keys, getKeys(requests)...)
+		f.answerRequests(requests, nil)
+	}
+	require.Equal(t, []string{"heavy", "light", "heavy"}, keys)
+}
+
+func TestUsersShareThePipelineWindowEqually(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.reportContact(forward.Contact{HasInteractiveClients: true})
+	submitPipeline := func(user string, callCount int) {
+		session := new(Session)
+		for range maxUnpipelinedCost {
+			f.submitRequest(session, withUser(user, newPut("unpipelined", 1)))
+		}
+		for range callCount {
+			f.submitRequest(session, withUser(user, newPut(user, 1)))
+		}
+	}
+	for range 50 {
+		submitPipeline("heavy", 100)
+	}
+	submitPipeline("light", 1000)
+	f.holding = true
+	counts := map[string]int{}
+	for _, key := range getKeys(f.runConnected(tickInterval)) {
+		counts[key]++
+	}
+	require.Positive(t, counts["heavy"])
+	require.InDelta(t, counts["heavy"], counts["light"], 1)
 }
