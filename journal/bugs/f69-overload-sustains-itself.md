@@ -30,3 +30,7 @@ Those marked * were on a machine with 50% steal, and before the pacing.
 load leaves it 30%, so they cannot all return within 5 s. Only answering before the first timeout would avoid the handshakes, and no protocol tells the server that timeout. The third row is open too, and [F464](f464-short-timeouts-at-a-node.md) has its measurements.
 
 **Test.** The third row is the expected failure of `tests/knownbugs/run`. The first no longer shows the bug, and depends on the machine's speed, so it is a benchmark now. The regression tests are those of [F310](f310-overload-stops-all-writes.md).
+
+**The 6.1 s of pools after a burst are the client's own queue.** In [the burst at five times the capacity](../input-overload.md), a pool keeps each operation for up to 3.5 s and serves them in order. So the burst's last operation waits 3.5 s.
+The load is then half the capacity, so an operation that is due x seconds later waits 3.5 − x/2. That falls below the measure's 0.5 s at x = 6.
+The server sees one request on each connection throughout. Only refusing those would drain the queue sooner, and it cannot tell them from a closed loop. A shorter pool timeout in the client shortens it in proportion.
