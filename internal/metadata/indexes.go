@@ -58,6 +58,16 @@ func (s *State) ListIndexes(parent api.TableID) (indexes []Table) {
 	return indexes
 }
 
+// ListNonUniqueIndexes returns the tables that are read only in ranges, apart from their progress.
+func (s *State) ListNonUniqueIndexes() (tables []api.TableID) {
+	for i := range s.Tables {
+		if index := s.Tables[i].Index; index != nil && !index.IsUnique {
+			tables = append(tables, s.Tables[i].ID)
+		}
+	}
+	return tables
+}
+
 func (t *Table) isIndexOf(parent api.TableID) bool { return t.Index != nil && t.Index.Parent == parent }
 
 // NewUnknownIndexError returns the error for a query of an index that FindIndex has not found in t.

@@ -77,11 +77,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 		return nil, err
 	}
 	// A log is trimmed only to what its store has flushed.
-	allowsValueLog := func() bool {
-		view := d.instance.view.Load()
-		return view != nil && view.State.GetClusterVersion() >= api.ClusterVersion5
-	}
-	if d.store, err = n.openStore(logState.Base.Index, allowsValueLog); err != nil {
+	if d.store, err = n.openStore(logState.Base.Index, d.instance.view.Load); err != nil {
 		return nil, err
 	}
 	d.store.SetStateSource(func() *metadata.State { return cmp.Or(d.instance.view.Load(), new(metadata.View)).LatestState })

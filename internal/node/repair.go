@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/repair"
 	"github.com/tervola/quorate/internal/storage"
@@ -135,17 +136,26 @@ func (n *node) examineData(cause error, findings *repair.Findings) (*wal.Inspect
 }
 
 func (n *node) readAppliedPosition() (api.Position, error) {
-	data, err := n.openStore(0, func() bool { return false })
+	data, err := n.openStore(0, func() *metadata.View { return nil })
 	if err != nil {
 		return api.Position{}, err
 	}
 	return data.GetApplied(), data.Close()
 }
 
-// openStore takes a function that reports whether the cluster's version allows the value log.
-func (n *node) openStore(minAppliedIndex uint64, allowsValueLog func() bool) (*kvstore.Store, error) {
+// openStore takes a function that returns the node's view of the cluster, or nil.
+func (n *node) openStore(minAppliedIndex uint64, getView func() *metadata.View) (*kvstore.Store, error) {
 	options := n.options.Store
-	options.RequiresOldFormat = func() bool { return !allowsValueLog() }
+	options.RequiresOldFormat = func() bool {
+		view := getView()
+		return view == nil || view.State.GetClusterVersion() < api.ClusterVersion5
+	}
+	options.ListScannedTables = func() []api.TableID {
+		if view := getView(); view != nil {
+			return view.State.ListNonUniqueIndexes()
+		}
+		return nil
+	}
 	options.Budget = &n.ioBudget
 	options.Logger = n.logger
 	options.MinAppliedIndex = minAppliedIndex

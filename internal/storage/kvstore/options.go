@@ -39,6 +39,8 @@ type Options struct {
 	// RequiresOldFormat, if set, reports whether release 0.4.0 must still be able to open the store. Until the first Apply at
 	// which it does not, rows go to Pebble's blob files. From then on they go to the value log, and the older rows follow.
 	RequiresOldFormat func() bool
+	// ListScannedTables, if set, returns tables whose absent keys are seldom read. They take no room in the filter of row keys.
+	ListScannedTables func() []api.TableID
 	// MinAppliedIndex is an index that the store is known to have flushed. If it holds less, Open returns
 	// storage.ErrCorrupt and deletes no table.
 	MinAppliedIndex uint64

@@ -37,6 +37,7 @@ type rowFilter struct {
 	log                  *valuelog.Log
 	records              recordIndex
 	smallBytes, maxBytes int
+	unfiltered           unfilteredTables
 	canAllocate          func(byteCount int64) bool
 	// scannerCount key ranges are read in parallel while there is no filter.
 	scannerCount int
@@ -62,6 +63,7 @@ func newRowFilter(base *pebbleDatabase, log *valuelog.Log, options Options) *row
 	return &rowFilter{
 		base: base, smallBytes: int(options.RowCacheBytes / 4), maxBytes: int(limits.filterBytes), canAllocate: options.CanAllocate,
 		log: log, records: recordIndex{maxBucketCount: int(limits.tableBytes/cacheLineBytes) + 1},
+		unfiltered:    unfilteredTables{listTables: options.ListScannedTables},
 		buildRequests: make(chan struct{}, 1), scannerCount: max(runtime.GOMAXPROCS(0)/processorsPerScanner, 1),
 	}
 }
@@ -72,10 +74,10 @@ func (f *rowFilter) chooseSize(tableBytes int) int {
 	return min(max(smallBytes, tableBytes/tableBytesPerLargeFilterByte), f.maxBytes)
 }
 
-// mayContain reports whether Pebble may hold the row whose key has hash.
-func (f *rowFilter) mayContain(hash uint64) bool {
+// mayContain reports whether Pebble may hold the row with key, which has hash. It reads unfiltered after the filter.
+func (f *rowFilter) mayContain(hash uint64, key []byte) bool {
 	complete := f.complete.Load()
-	return complete == nil || complete.mayContain(hash)
+	return complete == nil || complete.mayContain(hash) || f.unfiltered.containsRow(key)
 }
 
 // addKeys requires commitMutex.
@@ -172,6 +174,13 @@ func (f *rowFilter) scanKeys(ctx context.Context, target *keyFilter, table *reco
 }
 
 func (f *rowFilter) scanPage(target *keyFilter, table *recordTable, keys span) (next []byte, err error) {
+	// A page that continues within a table proves that the table exists, so the skips end.
+	if f.unfiltered.updateTables(); len(keys.lower) > tablePrefixBytes && f.unfiltered.containsRow(keys.lower) {
+		if next = newTableSpan(prefixRow, decodeTable(keys.lower)).upper; !keys.contains(next) {
+			return nil, nil
+		}
+		return next, nil
+	}
 	if table != nil {
 		f.commitMutex.RLock()
 		defer f.commitMutex.RUnlock()
@@ -184,6 +193,9 @@ func (f *rowFilter) scanPage(target *keyFilter, table *recordTable, keys span) (
 		hashes, separatedHashes, recordIDs = hashes[:0], separatedHashes[:0], recordIDs[:0]
 	}
 	next, err = f.base.scanRowPage(keys, func(key []byte, pointer rowPointer) {
+		if f.unfiltered.containsRow(key) {
+			return
+		}
 		hash := hashKey(key)
 		if hashes = append(hashes, hash); table != nil && pointer.id != 0 {
 			separatedHashes, recordIDs = append(separatedHashes, hash), append(recordIDs, pointer.id)

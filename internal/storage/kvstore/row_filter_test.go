@@ -86,7 +86,7 @@ func TestFilterKeepsEveryKeyWhileItGrows(t *testing.T) {
 	require.NoError(t, f.Flush())
 	require.Eventually(t, func() bool { return filter.complete.Load() != first }, testTimeout, pollInterval)
 	for number := range batchCount * keysPerBatch {
-		if !filter.mayContain(hashKey(encodeTableKey(prefixRow, 1, fmt.Append(nil, number)))) {
+		if !filter.complete.Load().mayContain(hashKey(encodeTableKey(prefixRow, 1, fmt.Append(nil, number)))) {
 			require.Fail(t, "missing key", "key %d", number)
 		}
 	}
