@@ -169,9 +169,10 @@ func (l *digestList) reportProgress(job *digestJob, rowCount uint64, lastKey []b
 	return job.err
 }
 
-// hashRows reads within the budget for background I/O.
+// hashRows reads at the pace of a transfer. Its steps are mostly CPU time, so it uses far less of the disk than that share.
+// At the base share it would keep its snapshot of 2 billion rows for half a day, and with it all that is replaced meanwhile.
 func (l *digestList) hashRows(job *digestJob, snapshot *Snapshot) (Digest, error) {
-	snapshot.task.Budget = snapshot.store.budget
+	snapshot.task = snapshot.store.newTransferTask()
 	unreportedBytes := 0
 	hasher := xxh3.New()
 	var row []byte
