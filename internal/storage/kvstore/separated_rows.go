@@ -74,6 +74,8 @@ type separatedRows struct {
 	reads readTracker
 	// churnBytes estimates the garbage that has arisen since the last census began. It is positive if there can be any.
 	churnBytes atomic.Int64
+	// appendedTables has the getTableBit of each row that was appended since the database was opened, before its pointer.
+	appendedTables atomic.Uint64
 	// wasConverting says that the database had a conversionCursorKey when it was opened.
 	wasConverting bool
 
@@ -136,6 +138,7 @@ func (s *separatedRows) appendRows(batches []drainedBatch) error {
 			for _, r := range records {
 				key := drained.source.getKey(r)
 				if value, _ := drained.source.getValue(r); isSeparable(key, value) {
+					setBits(&s.appendedTables, getTableBit(key))
 					appender.Append(key, value)
 					nextID++
 					drained.maxBytes -= len(value) - maxPointerBytes

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -28,6 +29,9 @@ import (
 //  3. Mark those of each snapshot that is open now. A later snapshot has no others.
 //  4. Wait for the reads in progress, which may hold a pointer of an earlier state.
 //  5. Rewrite the files with the most garbage.
+//
+// The first census learns which tables have pointers, and drains add to those. Later ones skip the others, such as secondary
+// indexes, which may have most of the keys.
 //
 // A census reads every key, so it is due only once a fixed share of the rows may have died. Its cost for each write is
 // then the same at every size. That share is an estimate, since no write knows the size of the row that it replaces: a few
@@ -83,6 +87,8 @@ type valueCollector struct {
 	// scanEnd and scanDuration describe steps 2 and 3 of the last census.
 	scanEnd      time.Time
 	scanDuration time.Duration
+	// markedTables has the getTableBit of each table in which the last census found a pointer, or all bits before the first.
+	markedTables uint64
 	// dueRatio is the churn ratio at which the next census is due. It is random, because all nodes apply the same log,
 	// and would otherwise collect at the same time.
 	dueRatio float64
@@ -90,6 +96,7 @@ type valueCollector struct {
 
 func (c *valueCollector) initialize(w *writeBuffer) {
 	c.buffer, c.requests, c.initialEnd, c.dueRatio = w, make(chan struct{}, 1), w.separated.log.GetEnd(), drawDueRatio()
+	c.markedTables = math.MaxUint64
 	totalBytes := w.separated.log.GetTotals().ByteCount
 	c.liveBytes.Store(totalBytes)
 	c.churnLimit.Store(int64(w.generationBytes))
@@ -215,7 +222,8 @@ func (c *valueCollector) collectGarbage(ctx context.Context) error {
 	}
 	marks := &recordMarks{
 		census: separated.log.NewCensus(max(end, c.initialEnd)), seed: maphash.MakeSeed(),
-		filter: newKeyFilter(int(min(separated.log.GetTotals().RecordCount, separated.maxCensusBytes))),
+		filter:        newKeyFilter(int(min(separated.log.GetTotals().RecordCount, separated.maxCensusBytes))),
+		scannedTables: c.markedTables | separated.appendedTables.Load(),
 	}
 	scanStart := time.Now()
 	err = scanRowPages(ctx, newPrefixSpan(prefixRow), c.newTask(), func(keys span) ([]byte, error) {
@@ -231,6 +239,7 @@ func (c *valueCollector) collectGarbage(ctx context.Context) error {
 		return err
 	}
 	c.scanEnd, c.scanDuration = time.Now(), time.Since(scanStart)
+	c.markedTables = marks.markedTables
 	separated.reads.waitForReads()
 	c.liveBytes.Store(marks.census.SumLiveBytes())
 	c.censusCount.Add(1)
@@ -265,6 +274,8 @@ type recordMarks struct {
 	filter *keyFilter
 	// seed differs between censuses, and so do the false positives.
 	seed maphash.Seed
+	// Only scannedTables can have a pointer to a record of the census, and markedTables have one. Both hold getTableBit.
+	scannedTables, markedTables uint64
 	// mayRepeat says that a record may be marked already.
 	mayRepeat   bool
 	markedBytes int64
@@ -277,11 +288,16 @@ func (m *recordMarks) mayBeLive(id uint64) bool {
 }
 
 func (m *recordMarks) markPage(source pebbleReader, keys span) (next []byte, err error) {
+	// A page that continues within a table proves that the table exists, so the skips end.
+	if len(keys.lower) > tablePrefixBytes && getTableBit(keys.lower)&m.scannedTables == 0 {
+		return newTableSpan(prefixRow, decodeTable(keys.lower)).upper, nil
+	}
 	hashes := m.hashes[:0]
 	next, err = source.scanRowPage(keys, func(key []byte, pointer rowPointer) {
 		if pointer.id == 0 {
 			return
 		}
+		m.markedTables |= getTableBit(key)
 		size := len(key) + pointer.size
 		if m.mayRepeat && m.mayBeLive(pointer.id) {
 			size = 0
