@@ -35,7 +35,7 @@ func TestFootprintRejectsWhatIsNoObject(t *testing.T) {
 	for _, fieldNames := range [][]string{
 		{"renamed"}, {"renamed", "key"}, {"absent"}, {"absent", "key"}, {"count"}, {"count", "key"}, {"inner", "cipher", "key"},
 	} {
-		require.False(t, f.AddObject(new(outerObject), fieldNames...), fieldNames)
+		require.False(t, f.AddObject(&outerObject{absent: nil, count: 1}, fieldNames...), fieldNames)
 	}
 	require.False(t, f.AddObject(nil))
 	for range maxRangeCount {
