@@ -57,7 +57,8 @@ Plain and encrypted runs alternated three times. The machine was shared, and its
 
 The archive grew by 0.03%. The archiver is affected most, because it otherwise only copies, and it encrypts in the goroutine that reads. In the first pair of runs it caught up at 140 MB/s instead of 200,
 and in the last, under the highest load, at 74 instead of 113. Bursts of 90,000 incompressible rows of 1 KB a second are 90 MB/s, and the log's retention absorbs a lag.
-Encrypting one segment while the next is read would be the next step.
+On a dedicated machine of 32 cores, with three nodes and 1.19 GB of log in tmpfs, one run of `tools/peerbench/scripts/run-import.sh` gave 336 MB/s plain and 219 MB/s encrypted, with 2.7 and 5.0 s of CPU.
+That is 2.4 times such a burst, on one core. Encrypting one segment while the next is read would be the next step.
 
 A first version built the ciphertext and then copied it into the object. It took 4.2, 2.8 and 3.9 s for the archive (the last run stopped at 80%), so removing that copy gained nothing that these runs can show.
 

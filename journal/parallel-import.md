@@ -35,6 +35,26 @@ A line that deletes is rejected with `--if-absent`, whose purpose is that no exi
 On the same cores while they were quiet, two alternating runs took 4.6 and 3.4 s before, and 2.1 and 2.0 s after: about 96,000 rows/s.
 Up to 8% of the rows then got a degraded receipt, because the import saturates the replicas.
 
-The cores were the limit. 200,000 rows/s would need about 3 cores for the importer, 3 for the leader and 1.5 for each replica. That has not been measured.
+The cores were the limit there.
+
+## On nine nodes
+
+With enough cores, the limit was the one connection. A server parses and compresses a connection's transactions on one goroutine, and those two stages took 4.4 to 5.3 ms for a transaction of 512 rows.
+The importer also read no input while it parsed a block, and collected its small heap many times a second. Now it has a connection for every four transactions of `--parallel`, reads the next block meanwhile, and runs with `GOGC=400`.
+
+`tools/peerbench/scripts/run-import.sh` imported 2,000,000 rows of 1 KB, of which 300 bytes were random, on a dedicated machine of 32 cores with tmpfs. **Each line is a single run:** a race in the script, since fixed, lost the repetitions.
+
+| | Rows/s | CPU for each row: importer, leader, replica | Steal |
+|---|---|---|---|
+| Before; the machine's first run | 103,000 | 23, 22, 8 µs | Low |
+| The importer's changes, with one connection (`--parallel 7`) | 149,000 | 16, 14, 4 µs | Low |
+| **With four connections** | **232,000** | 17, 17, 4 µs | High, in this run or the next |
+| The same with 980 random bytes | 116,000 | 16, 25, 13 µs | The same |
+| The same on three nodes, with 1,500,000 rows | 261,000 | 10, 13, 5 µs | Low |
+
+Two thirds of the incompressible rows on nine nodes got a degraded receipt, and a transaction waited 12 ms for a majority. By its row size, that run sent about 0.7 GB/s over loopback and stored 1.6 GB/s in tmpfs, all on one machine. It has not been repeated on separate ones.
+In the other runs with four connections, the longest stage was `gateway_queue`, at over 5 ms. So the next limit is probably the gateway's admission of large requests, and not the importer.
+
+A first version parsed one block ahead, and imported it when the next was full. A slow pipe then held a full block back, which `TestInterruptEndsACommandThatWaitsForStandardInput` showed.
 
 The commands of [the guide](../docs/guide/migration.md) were run against PostgreSQL 15, with 25,000 rows that had backslashes, line breaks and large numbers, and then updates, deletes and changed keys. Both tables had the same rows afterwards.

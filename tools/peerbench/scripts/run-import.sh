@@ -48,7 +48,10 @@ time_archiver() {
 
 write_rows
 quorate dev --dir "$work_directory/cluster" --base-port "$base_port" --no-proxy ${SERVER_OPTIONS:-} >"$work_directory/dev.log" 2>&1 &
-until quorate put bookings ready 1 --scope all >/dev/null 2>&1; do sleep 0.2; done
+until [[ -e $work_directory/cluster/cluster.json ]]; do
+  kill -0 $!
+  sleep 0.2
+done
 if [[ -n ${RECIPIENT:-} ]]; then
   # An archive starts at the log's present end.
   timeout 2 quorate archive --output "$work_directory/plain" 2>/dev/null || true
