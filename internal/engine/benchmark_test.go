@@ -17,6 +17,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
@@ -98,15 +99,14 @@ type benchmarkLeader struct {
 	view                         metadata.View
 	inFlightCounts               [maxBenchmarkGatewayCount]atomic.Int64
 	committedCount, refusedCount atomic.Int64
-	responses                    []api.Response
-	replies                      chan []byte
+	replies                      chan *forward.ReplyBatch
 }
 
 func startBenchmarkLeader(b *testing.B) *benchmarkLeader {
-	l := &benchmarkLeader{replies: make(chan []byte, 1<<16)}
+	l := &benchmarkLeader{replies: make(chan *forward.ReplyBatch, 1<<16)}
 	var err error
 	l.loop, err = eventloop.New(eventloop.Config{
-		Send:       func(_ api.NodeID, _ host.Channel, parts ...[]byte) { l.replies <- parts[0] },
+		Send:       func(api.NodeID, host.Channel, ...[]byte) {},
 		Fail:       func(err error) { b.Error(err) },
 		CountEvent: func(string) {},
 		RunWork:    func(_ host.Queue, work func()) { work() },
@@ -115,6 +115,8 @@ func startBenchmarkLeader(b *testing.B) *benchmarkLeader {
 	require.NoError(b, err)
 	l.engine, err = New(Config{
 		Host: l.loop, Link: l, Log: delayingLog{}, Store: new(constantStore), Options: DefaultOptions(),
+		Telemetry:         new(telemetry.Recorder),
+		SendRouterReplies: func(batch *forward.ReplyBatch, _ uint64) { l.replies <- batch },
 	})
 	require.NoError(b, err)
 	l.view = metadata.View{LeaseUntil: math.MaxInt64, State: &metadata.State{
@@ -160,9 +162,7 @@ func (l *benchmarkLeader) ProposeAsLeader(command metadata.LeaderCommand) {
 }
 
 func (l *benchmarkLeader) receiveReplies() {
-	for payload := range l.replies {
-		batch, _ := forward.DecodeRepliesInto(payload, l.responses)
-		l.responses = batch.Responses
+	for batch := range l.replies {
 		for i := range batch.Responses {
 			if batch.Responses[i].Error != nil {
 				l.refusedCount.Add(1)
@@ -170,14 +170,15 @@ func (l *benchmarkLeader) receiveReplies() {
 				l.committedCount.Add(1)
 			}
 		}
-		l.inFlightCounts[batch.Stream.Router].Add(-int64(len(batch.Responses)))
+		l.inFlightCounts[batch.Stream.Router-1].Add(-int64(len(batch.Responses)))
+		batch.Recycle()
 	}
 }
 
 // runGateway sends writeCount writes at writeRate a second, with their reads, and waits for the replies.
 func (l *benchmarkLeader) runGateway(shard uint8, writeCount, writeRate int) {
 	generator := newBookingGenerator(uint64(shard))
-	batch := forward.RequestBatch{Stream: forward.StreamID{Router: uint64(shard), Number: 1}, Epoch: 1}
+	batch := forward.RequestBatch{Stream: forward.StreamID{Router: uint64(shard) + 1, Number: 1}, Epoch: 1}
 	start, inFlightCount := time.Now(), &l.inFlightCounts[shard]
 	for sentCount := 0; sentCount < writeCount || inFlightCount.Load() > 0; time.Sleep(benchmarkBatchInterval) {
 		dueCount := min(int(time.Since(start).Seconds()*float64(writeRate)), writeCount)
