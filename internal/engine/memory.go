@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/tervola/quorate/internal/api"
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+)
 
 // A node's memory has no fixed bound for the IDs of the last minutes' writes, and none for the overhead of queued requests.
 // Both shrink once writes are refused. So the leader refuses them while it or a majority is short of memory. A replica in
@@ -25,11 +28,10 @@ func (e *Engine) updateApplyPause() {
 
 // findMemoryRefusal returns nil unless writes must be refused for lack of memory.
 func (l *leader) findMemoryRefusal() *api.Error {
-	dataNodes := l.engine.view.State.GetTopology().GetNodes()
-	switch {
+	switch exhausted := l.outage.memoryExhausted; {
 	case l.engine.log.Memory.Level >= api.MemoryExhausted:
 		return errLeaderMemory
-	case 2*(l.outage.memoryExhausted&dataNodes).Count() > dataNodes.Count():
+	case exhausted != 0 && metadata.ContainsMajority(exhausted, l.engine.view.State.GetTopology().GetNodes()):
 		return errMajorityMemory
 	}
 	return nil

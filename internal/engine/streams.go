@@ -146,8 +146,7 @@ func (s *stream) AddResponse() *api.Response {
 		return new(api.Response)
 	}
 	s.markReady()
-	s.reply.Responses = append(s.reply.Responses, api.Response{})
-	return &s.reply.Responses[len(s.reply.Responses)-1]
+	return s.reply.AddResponse()
 }
 
 // GetWaiters implements commit.WaiterOwner.

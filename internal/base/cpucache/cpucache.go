@@ -24,3 +24,18 @@ func PrefetchSlice[T any](values []T) {
 		prefetchRange(uintptr(unsafe.Pointer(&values[0])), min(uintptr(len(values))*unsafe.Sizeof(values[0]), maxSliceBytes))
 	}
 }
+
+// PrefetchForWrite is Prefetch that also takes *value from the other cores' caches. A store would otherwise wait for that,
+// and x86 completes no later store meanwhile.
+func PrefetchForWrite[T any](value *T) {
+	if value != nil {
+		prefetchRangeForWrite(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+	}
+}
+
+// PrefetchSliceForWrite is PrefetchForWrite for the first elements of values.
+func PrefetchSliceForWrite[T any](values []T) {
+	if len(values) > 0 {
+		prefetchRangeForWrite(uintptr(unsafe.Pointer(&values[0])), min(uintptr(len(values))*unsafe.Sizeof(values[0]), maxSliceBytes))
+	}
+}

@@ -13,3 +13,17 @@ loop:
 	CMPQ       AX, CX
 	JB         loop
 	RET
+
+// func prefetchRangeForWrite(start, size uintptr)
+TEXT ·prefetchRangeForWrite(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), AX
+	MOVQ size+8(FP), CX
+	ADDQ AX, CX
+	ANDQ $~63, AX
+
+loop:
+	BYTE $0x0F; BYTE $0x0D; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks.
+	ADDQ       $64, AX
+	CMPQ       AX, CX
+	JB         loop
+	RET

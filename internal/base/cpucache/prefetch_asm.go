@@ -4,3 +4,5 @@ package cpucache
 
 // prefetchRange covers the 64-byte lines of size bytes at start, and at least one.
 func prefetchRange(start, size uintptr)
+
+func prefetchRangeForWrite(start, size uintptr)

@@ -3,3 +3,5 @@
 package cpucache
 
 func prefetchRange(start, size uintptr) {}
+
+func prefetchRangeForWrite(start, size uintptr) {}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/cpucache"
 	"github.com/tervola/quorate/internal/base/slicepool"
 	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/codec/stages"
@@ -77,6 +78,24 @@ func EncodeReplies(batch *ReplyBatch) []byte {
 const maxKeptResponseCount = 128
 
 var responsePool slicepool.Pool[api.Response]
+
+// responseLookahead is how far ahead AddResponse loads the array, which the writer of another core has zeroed.
+const responseLookahead = 3
+
+// AddResponse appends a zero response, and returns it. The array of Responses must be zero beyond its length.
+func (batch *ReplyBatch) AddResponse() *api.Response {
+	count := len(batch.Responses)
+	if count == cap(batch.Responses) {
+		grown := append(responsePool.Get(max(2*count, 8))[:0], batch.Responses...)
+		responsePool.Put(batch.Responses)
+		batch.Responses = grown
+	}
+	if next := count + responseLookahead; next < cap(batch.Responses) {
+		cpucache.PrefetchForWrite(&batch.Responses[:next+1][next])
+	}
+	batch.Responses = batch.Responses[:count+1]
+	return &batch.Responses[count]
+}
 
 // TakeResponses returns a copy of batch that owns its first count responses and its Waiting. batch keeps the others.
 func (batch *ReplyBatch) TakeResponses(count int) *ReplyBatch {

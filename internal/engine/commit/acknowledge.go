@@ -2,12 +2,16 @@ package commit
 
 import (
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/cpucache"
 )
 
 // acknowledgeDue answers the wait queue's transactions whose step in force is met, and collects those whose
 // abort timeout has passed.
 func (t *Tracker) acknowledgeDue(l *waitQueue) {
 	for l.waiting.Len() > 0 {
+		if l.metCount > metLookahead {
+			cpucache.PrefetchForWrite(l.waiting.At(metLookahead))
+		}
 		write := l.waiting.Front()
 		if !t.tryAnswer(write) {
 			if !write.isDue {

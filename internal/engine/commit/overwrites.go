@@ -42,6 +42,9 @@ func (t *Transaction) Follow(keyCount int, predecessors []*KeyOrder) []KeyOrder 
 	return t.keyOrders
 }
 
+// HasKeyOrders reports whether Follow has returned any.
+func (t *Transaction) HasKeyOrders() bool { return len(t.keyOrders) > 0 }
+
 // linkOrders makes two elements adjacent. Either may be nil.
 func linkOrders(predecessor, successor *KeyOrder) {
 	if predecessor != nil {

@@ -352,7 +352,7 @@ func (t *Tracker) acknowledgeQueues() {
 func (t *Tracker) markMet(l *waitQueue, metIndex uint64) {
 	for ; l.metCount < l.waiting.Len() && l.waiting.At(l.metCount).Index <= metIndex; l.metCount++ {
 		if next := l.metCount + metLookahead; next < l.waiting.Len() {
-			cpucache.Prefetch(l.waiting.At(next))
+			cpucache.PrefetchForWrite(l.waiting.At(next))
 		}
 		t.setMet(l.waiting.At(l.metCount))
 	}

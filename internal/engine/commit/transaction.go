@@ -46,19 +46,16 @@ const (
 )
 
 // Transaction is a node of the dependency graph: a write, an abort record, or a request that logs nothing
-// and waits for others.
+// and waits for others. The fields up to isSuspendable share a cache line, and are all that a later reader of a write needs.
 type Transaction struct {
-	Caller Caller
 	// Index is the log index at which rules are evaluated.
 	Index uint64
-	// Version and Results go into the receipt. Version.Index differs from Index for a merged write.
-	Version api.Position
-	Results []int64
+	// Version goes into the receipt. Version.Index differs from Index for a merged write.
+	Version    api.Position
+	dependents []*Transaction
 	// Leader is the node that accepted the write.
 	Leader api.NodeID
-	// Timer is set for a write that this leader has admitted.
-	Timer telemetry.Timer
-	State State
+	State  State
 	// IsReplayed is api.Receipt.Replayed.
 	IsReplayed bool
 
@@ -75,6 +72,12 @@ type Transaction struct {
 	isDue                 bool
 	isAnswered            bool
 	admittedStep, metStep uint8
+
+	Caller Caller
+	// Results goes into the receipt.
+	Results []int64
+	// Timer is set for a write that this leader has admitted.
+	Timer telemetry.Timer
 	// resumedBlockerCount of the blockerCount unresolved dependencies have been resumed.
 	blockerCount, resumedBlockerCount int32
 	// decisionIndex is in the frame that holds the write's decision, or 0.
@@ -82,7 +85,6 @@ type Transaction struct {
 	confirmedBy   api.NodeSet
 	admittedAt    host.Time
 	waitQueue     *waitQueue
-	dependents    []*Transaction
 	// keyOrders has an element for each written key if isSuspendable.
 	keyOrders []KeyOrder
 	// AbortRecord is set with State Aborted. Whatever relies on the abort must depend on it.

@@ -12,6 +12,8 @@ import (
 // maxSeriesCount bounds the table sets that one Scope remembers. It forgets them all when it has more.
 const maxSeriesCount = 1024
 
+const recentSeriesBits = 4
+
 // Receipts describes the acknowledged writes of one scope to one set of tables.
 type Receipts struct {
 	Scope *Scope
@@ -46,6 +48,10 @@ func (s *Scope) findSeries(tables []api.TableID) *series {
 	for _, table := range tables {
 		hash = (hash + tableSetHash(table) + 1) * 0x9e3779b97f4a7c15
 	}
+	recent := &s.recentSeries[hash>>(64-recentSeriesBits)]
+	if *recent != nil && slices.Equal((*recent).Tables, tables) {
+		return *recent
+	}
 	found := s.series[hash]
 	if found == nil || !slices.Equal(found.Tables, tables) {
 		if s.series == nil || len(s.series) >= maxSeriesCount {
@@ -54,6 +60,7 @@ func (s *Scope) findSeries(tables []api.TableID) *series {
 		found = &series{Receipts{Scope: s, Tables: slices.Clone(tables)}}
 		s.series[hash] = found
 	}
+	*recent = found
 	return found
 }
 

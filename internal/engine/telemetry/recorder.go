@@ -29,6 +29,8 @@ type Scope struct {
 	writeCount uint32
 	lastIndex  uint64
 	series     map[tableSetHash]*series
+	// recentSeries spares most writes that map.
+	recentSeries [1 << recentSeriesBits]*series
 }
 
 // Kind is the type of an Observation.

@@ -240,8 +240,8 @@ func (set *reservations) getReservation(r *prefetchedRequest) *reservation {
 // waitForWrittenKeys reports whether r waits for the reservations of the keys that it writes. It does so only once, and
 // all waiters of one reservation continue together, so no queue outlasts the large edits.
 func (set *reservations) waitForWrittenKeys(r *prefetchedRequest) (isWaiting bool) {
-	for i := range r.pending.links {
-		if blocker := set.last[r.pending.links[i].hash]; blocker != nil {
+	for _, hash := range r.pending.hashes {
+		if blocker := set.last[hash]; blocker != nil {
 			set.getReservation(r).waitFor(blocker)
 			r.startWait()
 		}

@@ -39,7 +39,7 @@ func (s *Sequencer) SetApplied(now host.Time, appliedIndex uint64) (visibleIndex
 		storedIndex = min(storedIndex, delayedIndex)
 	}
 	if writes := &s.overlay.writes; s.spill.index == 0 && writes.Len() > maxEvictionCount {
-		lastIndex := writes.At(maxEvictionCount - 1).Index
+		lastIndex := writes.At(maxEvictionCount - 1).index
 		appliedIndex, storedIndex = min(appliedIndex, lastIndex), min(storedIndex, lastIndex)
 	}
 	s.evictedIndex = max(s.evictedIndex, storedIndex)

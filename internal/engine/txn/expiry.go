@@ -257,7 +257,7 @@ func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
 	}
 	s.linkIndexWrites(r.pending)
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, r.pending)
-	s.logWrite(r.pending, e.scope)
+	s.logWrite(r.pending, r.keyHash, e.scope)
 }
 
 func (s *expiryScan) isFull() bool {

@@ -87,7 +87,7 @@ func (s *Sequencer) hasAmbiguousCancellation(r *prefetchedRequest) bool {
 	epoch := s.state.Epoch
 	if r.record.Cancelled {
 		epoch = r.record.Version.Epoch
-	} else if s.outcomes.cancellations[r.key] == nil {
+	} else if _, cancellation := s.outcomes.findFinal(r); cancellation == nil {
 		return false
 	}
 	followsFence := slices.ContainsFunc(s.state.Fences, func(fence metadata.Fence) bool { return fence.Epoch < epoch })

@@ -51,7 +51,7 @@ func (s *Sequencer) answerAppliedOutcome(r *prefetchedRequest, response *api.Res
 // answerKnownID reports whether r's ID already decides the reply, which is then either err or on its way.
 func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope) (isKnown bool, err *api.Error) {
 	record, write := r.record, s.findAttempt(r)
-	conflict, cancellation := s.outcomes.conflicts[conflictKey{r.key, r.Fingerprint}], s.outcomes.cancellations[r.key]
+	conflict, cancellation := s.outcomes.findFinal(r)
 	isWriteLive := s.observe(write)
 	switch {
 	case record.IsCommitted() && record.Fingerprint == r.Fingerprint:

@@ -223,7 +223,7 @@ func (b *IndexBuilder) logBatch(now host.Time, build *indexBuild) {
 	}
 	if len(slice.rows) > 0 {
 		progress.NextKey = slice.rows[0].key
-		slice.entryCount -= len(batch.pending.links)
+		slice.entryCount -= len(batch.pending.hashes)
 	} else {
 		progress.NextKey, progress.IsReady, progress.Percent = slice.next, len(slice.next) == 0, slice.percent
 		build.slices.PopFront().claim.Release()
@@ -234,7 +234,7 @@ func (b *IndexBuilder) logBatch(now host.Time, build *indexBuild) {
 	s.host.CountEvent("index_batch_logged")
 	batch.pending.entry.Kind = logentry.KindWrite
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, batch.pending)
-	s.logWrite(batch.pending, b.scope)
+	s.logWrite(batch.pending, 0, b.scope)
 }
 
 // buildBatch collects the writes of one entry of the log.
@@ -263,7 +263,7 @@ func (b *buildBatch) addRow(row *scannedRow) error {
 				return fmt.Errorf("unique index %q has the same value for key %.128q", b.definition.Name, owner)
 			}
 			if b.owners == nil {
-				b.owners = make(map[string][]byte, cap(b.pending.links))
+				b.owners = make(map[string][]byte, cap(b.pending.hashes))
 			}
 			b.owners[string(entry.Key)] = row.key
 		}
@@ -295,6 +295,6 @@ func (b *buildBatch) addEntry(entry index.Entry) {
 	table := b.definition.Table
 	b.pending.entry.Writes = append(b.pending.entry.Writes,
 		logentry.Write{Table: table, IsIndexEntry: true, Key: entry.Key, Value: entry.Value})
-	b.pending.links = append(b.pending.links, keyLink{hash: b.sequencer.seed.hashKey(table, entry.Key)})
+	b.pending.hashes = append(b.pending.hashes, b.sequencer.seed.hashKey(table, entry.Key))
 	b.byteCount += entry.GetSize()
 }

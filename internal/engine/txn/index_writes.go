@@ -96,16 +96,16 @@ func (s *Sequencer) refreshOwner(read storage.RowRead) storedvalue.Value {
 // reserveIndexWrites makes the allocations of the evaluation and of linkIndexWrites, outside the sequencer.
 func (r *prefetchedRequest) reserveIndexWrites() {
 	if count := r.transaction.CountIndexChanges(); count > 0 {
-		r.pending.entry.Writes, r.pending.links = slices.Grow(r.pending.entry.Writes, count), slices.Grow(r.pending.links, count)
+		r.pending.entry.Writes, r.pending.hashes = slices.Grow(r.pending.entry.Writes, count), slices.Grow(r.pending.hashes, count)
 	}
 }
 
 // linkIndexWrites follows an evaluation, which has appended the changes of indexes to the entry of pending.
 func (s *Sequencer) linkIndexWrites(pending *pendingWrite) {
-	writes := pending.entry.Writes[len(pending.links):]
-	pending.links = slices.Grow(pending.links, len(writes))
+	writes := pending.entry.Writes[len(pending.hashes):]
+	pending.hashes = slices.Grow(pending.hashes, len(writes))
 	for i := range writes {
-		pending.links = append(pending.links, keyLink{hash: s.seed.hashKey(writes[i].Table, writes[i].Key)})
+		pending.hashes = append(pending.hashes, s.seed.hashKey(writes[i].Table, writes[i].Key))
 	}
 	s.editWork += len(writes) * workPerOperation
 }

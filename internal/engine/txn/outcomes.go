@@ -17,6 +17,9 @@ type outcomeOverlay struct {
 	records                       deque.Deque[*pendingWrite]
 	conflicts                     map[conflictKey]*pendingWrite
 	firstConflicts, cancellations map[api.RequestID]*pendingWrite
+	// idCounts counts the records by the hash of their ID. It stays in the cache, and spares most new writes the maps.
+	idCounts [2048]uint32
+	seed     hashSeed
 }
 
 type conflictKey struct {
@@ -24,16 +27,30 @@ type conflictKey struct {
 	fingerprint uint64
 }
 
-func newOutcomeOverlay() outcomeOverlay {
+func newOutcomeOverlay(seed hashSeed) outcomeOverlay {
 	return outcomeOverlay{
+		seed:           seed,
 		conflicts:      map[conflictKey]*pendingWrite{},
 		firstConflicts: map[api.RequestID]*pendingWrite{},
 		cancellations:  map[api.RequestID]*pendingWrite{},
 	}
 }
 
+func (o *outcomeOverlay) getIDCount(idHash uint64) *uint32 {
+	return &o.idCounts[idHash%uint64(len(o.idCounts))]
+}
+
+// findFinal returns the newest conflict of r, and the newest cancellation of its ID. Either may be nil.
+func (o *outcomeOverlay) findFinal(r *prefetchedRequest) (conflict, cancellation *pendingWrite) {
+	if *o.getIDCount(r.keyHash) == 0 {
+		return nil, nil
+	}
+	return o.conflicts[conflictKey{r.key, r.Fingerprint}], o.cancellations[r.key]
+}
+
 func (o *outcomeOverlay) add(record *pendingWrite) {
 	logged := &record.entry
+	*o.getIDCount(o.seed.hashKey(0, logged.ID[:]))++
 	if logged.Kind == logentry.KindCancel {
 		o.cancellations[logged.ID] = record
 	} else {
@@ -57,6 +74,7 @@ func (o *outcomeOverlay) evict(appliedIndex uint64) {
 }
 
 func (o *outcomeOverlay) remove(record *pendingWrite) {
+	*o.getIDCount(o.seed.hashKey(0, record.entry.ID[:]))--
 	deleteIfNewest(o.conflicts, conflictKey{record.entry.ID, record.entry.Fingerprint}, record)
 	deleteIfNewest(o.firstConflicts, record.entry.ID, record)
 	deleteIfNewest(o.cancellations, record.entry.ID, record)

@@ -23,8 +23,9 @@ const overlayHeadroomDivisor = 8
 // overlay indexes the writes that a prefetch may not have seen in the store.
 type overlay struct {
 	// writes is in index order. pinned holds the aborted writes before it that were evicted by a spill.
-	writes, pinned deque.Deque[*pendingWrite]
-	suspended      suspendedSet
+	writes    deque.Deque[writeRecord]
+	pinned    deque.Deque[*pendingWrite]
+	suspended suspendedSet
 	// links holds the written keys, and the newest write of each request ID.
 	links     linkTable
 	indexKeys indexKeys
@@ -46,25 +47,46 @@ type pendingWrite struct {
 	commit.Transaction
 	entry logentry.Entry
 	// bytes counts toward account.
-	bytes          int
-	wasSuspendable bool
-	account        *fairshare.Account
-	// links[i] belongs to entry.Writes[i].
-	links  []keyLink
-	idLink keyLink
-	// The arrays back links and entry.Writes for a single write, which saves two allocations.
-	firstLink  [1]keyLink
-	firstWrite [1]logentry.Write
+	bytes   int
+	account *fairshare.Account
+	// hashes[i] belongs to entry.Writes[i].
+	hashes []uint64
+	// The arrays back hashes and entry.Writes for most writes, which saves two allocations.
+	firstHashes [2]uint64
+	firstWrite  [1]logentry.Write
+}
+
+// writeRecord holds what the eviction of most writes needs. The pendingWrite has left the processor's cache by then.
+type writeRecord struct {
+	pending *pendingWrite
+	index   uint64
+	// endLinkNumber follows the write's links.
+	endLinkNumber                 uint64
+	account                       *fairshare.Account
+	bytes, deleteCount            int32
+	isSuspendable, hasIndexWrites bool
+}
+
+func newWriteRecord(pending *pendingWrite) writeRecord {
+	record := writeRecord{
+		pending: pending, index: pending.Index, account: pending.account, bytes: int32(pending.bytes),
+		isSuspendable: pending.HasKeyOrders(), hasIndexWrites: len(pending.listIndexWrites()) > 0,
+	}
+	for i := range pending.entry.Writes {
+		if pending.entry.Writes[i].Delete {
+			record.deleteCount++
+		}
+	}
+	return record
 }
 
 // newPendingWrite returns a write with room for keyCount keys.
 func newPendingWrite(keyCount int) *pendingWrite {
 	pending := new(pendingWrite)
-	pending.entry.Writes = pending.firstWrite[:0]
-	pending.links = pending.firstLink[:0]
-	if keyCount > 1 {
+	pending.entry.Writes, pending.hashes = pending.firstWrite[:0], pending.firstHashes[:0]
+	if keyCount > len(pending.firstWrite) {
 		pending.entry.Writes = make([]logentry.Write, 0, keyCount)
-		pending.links = make([]keyLink, 0, keyCount)
+		pending.hashes = slices.Grow(pending.hashes, keyCount)
 	}
 	return pending
 }
@@ -85,51 +107,61 @@ func (s hashSeed) hashKey(table api.TableID, key []byte) uint64 {
 	return xxh3.HashSeed(key, uint64(s)+uint64(table))
 }
 
-// add indexes pending, whose links have only their hashes set.
-func (o *overlay) add(pending *pendingWrite) {
-	for i := range pending.links {
-		link := &pending.links[i]
+// add indexes pending. idHash is unused without a request ID. orders is the result of commit.Transaction.Follow.
+func (o *overlay) add(pending *pendingWrite, idHash uint64, orders []commit.KeyOrder) {
+	for i, hash := range pending.hashes {
+		link := o.links.insertLink(hash, pending)
 		link.write = &pending.entry.Writes[i]
-		o.links.insertLink(link, pending)
-		if link.write.Delete {
-			o.deleteCount++
+		if len(orders) > 0 {
+			link.order = &orders[i]
 		}
 	}
-	o.indexKeys.addWrite(pending)
 	if pending.entry.ID != (api.RequestID{}) {
-		if earlier := o.findByID(pending.idLink.hash, pending.entry.ID); earlier != nil {
-			o.links.removeLink(&earlier.idLink)
+		if earlier := o.findIDLink(idHash, pending.entry.ID); earlier != nil {
+			earlier.remove()
 		}
-		o.links.insertLink(&pending.idLink, pending)
+		o.links.insertLink(idHash, pending)
 	}
 	pending.bytes = pending.entry.EstimateSize() + pendingWriteOverheadBytes
-	pending.bytes += max(cap(pending.links)-1, 0) * keyOverheadBytes
-	o.bytes += pending.bytes
-	pending.account.Add(pending.bytes)
-	o.writes.PushBack(pending)
+	pending.bytes += max(cap(pending.entry.Writes)-1, 0) * keyOverheadBytes
+	record := newWriteRecord(pending)
+	record.endLinkNumber = o.links.nextNumber
+	o.writes.PushBack(record)
+	o.countWrite(&record, 1)
+	if record.hasIndexWrites {
+		o.indexKeys.addWrite(pending)
+	}
+}
+
+// countWrite adds a write to the overlay's sums if sign is 1, and subtracts it if sign is -1.
+func (o *overlay) countWrite(record *writeRecord, sign int) {
+	o.bytes += sign * int(record.bytes)
+	record.account.Add(sign * int(record.bytes))
+	o.deleteCount += sign * int(record.deleteCount)
+	if record.isSuspendable {
+		o.suspendableCount += sign
+	}
 }
 
 // find returns the newest write to a key that has not aborted, or nil, and adds what that answer depends on.
 func (o *overlay) find(hash uint64, table api.TableID, key []byte, dependencies *dependencySet) *keyLink {
 	var aborted *keyLink
-	for link := *o.links.getBucket(hash); link != nil; {
-		candidate := link
-		link = link.older
-		if !candidate.hasKey(hash, table, key) {
+	for link := range o.links.listLinks(hash) {
+		if !link.hasKey(table, key) {
 			continue
 		}
-		if dependencies.observe(candidate.owner) {
-			return candidate
+		if dependencies.observe(link.owner) {
+			return link
 		}
-		aborted = o.keepLastAborted(aborted, candidate)
+		aborted = keepLastAborted(aborted, link)
 	}
 	return nil
 }
 
 // findReplacement is find for the writes that leave a tombstone. It passes over the sums of ADDs.
 func (o *overlay) findReplacement(hash uint64, table api.TableID, key []byte, dependencies *dependencySet) *keyLink {
-	for link := *o.links.getBucket(hash); link != nil; link = link.older {
-		isCandidate := link.hasKey(hash, table, key) && (link.write.Delete || link.write.ReplacesCounter)
+	for link := range o.links.listLinks(hash) {
+		isCandidate := link.hasKey(table, key) && (link.write.Delete || link.write.ReplacesCounter)
 		if isCandidate && dependencies.observe(link.owner) {
 			return link
 		}
@@ -139,42 +171,38 @@ func (o *overlay) findReplacement(hash uint64, table api.TableID, key []byte, de
 
 // keepLastAborted unlinks one of two consecutive aborted writes to a key, so that no later lookup visits both, and
 // returns the other. A reader needs only the later abort record, which is safe no sooner. newer may be nil.
-func (o *overlay) keepLastAborted(newer, older *keyLink) *keyLink {
+func keepLastAborted(newer, older *keyLink) *keyLink {
 	switch {
 	case newer == nil:
 		return older
 	case newer.owner.AbortRecord.Index < older.owner.AbortRecord.Index:
-		o.links.removeLink(newer)
+		newer.remove()
 		return older
 	default:
-		o.links.removeLink(older)
+		older.remove()
 		return newer
 	}
 }
 
-func (l *keyLink) hasKey(hash uint64, table api.TableID, key []byte) bool {
-	return l.hash == hash && l.write != nil && l.write.Table == table && bytes.Equal(l.write.Key, key)
+func (l *keyLink) hasKey(table api.TableID, key []byte) bool {
+	return l.write != nil && l.write.Table == table && bytes.Equal(l.write.Key, key)
 }
 
 // findByID returns the newest write with a request ID, or nil.
 func (o *overlay) findByID(hash uint64, id api.RequestID) *pendingWrite {
-	for link := *o.links.getBucket(hash); link != nil; link = link.older {
-		if link.hash == hash && link.write == nil && link.owner.entry.ID == id {
-			return link.owner
-		}
+	if link := o.findIDLink(hash, id); link != nil {
+		return link.owner
 	}
 	return nil
 }
 
-// setKeyOrders follows add, with the result of commit.Transaction.Follow.
-func (o *overlay) setKeyOrders(pending *pendingWrite, orders []commit.KeyOrder) {
-	for i := range orders {
-		pending.links[i].order = &orders[i]
+func (o *overlay) findIDLink(hash uint64, id api.RequestID) *keyLink {
+	for link := range o.links.listLinks(hash) {
+		if link.write == nil && link.owner.entry.ID == id {
+			return link
+		}
 	}
-	pending.wasSuspendable = len(orders) > 0
-	if pending.wasSuspendable {
-		o.suspendableCount++
-	}
+	return nil
 }
 
 // appendPredecessors appends the argument of commit.Transaction.Follow for pending.
@@ -183,7 +211,7 @@ func (o *overlay) appendPredecessors(predecessors []*commit.KeyOrder, pending *p
 		return predecessors
 	}
 	for i, write := range pending.entry.Writes {
-		link := o.find(pending.links[i].hash, write.Table, write.Key, nil)
+		link := o.find(pending.hashes[i], write.Table, write.Key, nil)
 		var predecessor *commit.KeyOrder
 		if link != nil && link.order.IsPending() {
 			predecessor = link.order
@@ -194,11 +222,11 @@ func (o *overlay) appendPredecessors(predecessors []*commit.KeyOrder, pending *p
 }
 
 func (o *overlay) findByIndex(index uint64) *pendingWrite {
-	for _, writes := range []*deque.Deque[*pendingWrite]{&o.writes, &o.pinned} {
-		offset := findOffset(writes, index)
-		if offset < writes.Len() && writes.At(offset).Index == index {
-			return writes.At(offset)
-		}
+	if offset := o.findWriteOffset(index); offset < o.writes.Len() && o.writes.At(offset).index == index {
+		return o.writes.At(offset).pending
+	}
+	if offset := findOffset(&o.pinned, index); offset < o.pinned.Len() && o.pinned.At(offset).Index == index {
+		return o.pinned.At(offset)
 	}
 	if pending := o.suspended.byIndex[index]; pending != nil && pending.entry.Kind == logentry.KindWrite {
 		return pending
@@ -211,56 +239,66 @@ func findOffset(writes *deque.Deque[*pendingWrite], index uint64) int {
 	return sort.Search(writes.Len(), func(i int) bool { return writes.At(i).Index >= index })
 }
 
+// findWriteOffset is findOffset for o.writes.
+func (o *overlay) findWriteOffset(index uint64) int {
+	return sort.Search(o.writes.Len(), func(i int) bool { return o.writes.At(i).index >= index })
+}
+
 // evict drops the writes that every prefetch sees: applied ones up to appliedIndex, and spilled ones up to
 // storedIndex. An aborted write stays until it is applied, because readers depend on its abort record.
 func (o *overlay) evict(appliedIndex, storedIndex uint64) {
 	for o.runs.Len() > 0 && o.runs.Front().firstIndex <= storedIndex {
 		o.runs.PopFront()
 	}
-	for o.writes.Len() > 0 && o.writes.Front().Index <= storedIndex {
-		o.warmEvictions()
-		switch pending := o.writes.PopFront(); {
-		case pending.IsSuspended(): // releaseSuspended removes it.
-		case pending.State == commit.Aborted:
+	linkNumber, hasSuspended := o.links.firstNumber, len(o.suspended.byIndex) > 0
+	for o.writes.Len() > 0 && o.writes.Front().index <= storedIndex {
+		record := o.writes.PopFront()
+		switch pending := record.pending; {
+		case hasSuspended && pending.IsSuspended(): // releaseSuspended removes it.
+			o.links.retainLinks(linkNumber, record.endLinkNumber)
+		case record.index > appliedIndex && pending.State == commit.Aborted:
+			o.links.retainLinks(linkNumber, record.endLinkNumber)
 			o.pinned.PushBack(pending)
 		default:
-			o.remove(pending)
+			o.remove(&record)
 		}
+		linkNumber = record.endLinkNumber
 	}
+	o.links.expireLinks(linkNumber)
 	for o.pinned.Len() > 0 && o.pinned.Front().Index <= appliedIndex {
-		o.remove(o.pinned.PopFront())
+		o.removeRetained(o.pinned.PopFront())
 	}
 }
 
-// supersedeOlder unlinks the earlier writes to link's key, which would otherwise reappear in place of the stored one.
-func (o *overlay) supersedeOlder(link *keyLink) {
-	for older := link.older; older != nil; {
-		candidate := older
-		older = older.older
-		if candidate.hasKey(link.hash, link.write.Table, link.write.Key) {
-			o.links.removeLink(candidate)
-		}
-	}
+// removeRetained removes a write that evict has kept.
+func (o *overlay) removeRetained(pending *pendingWrite) {
+	o.links.releaseRetained(pending)
+	o.remove(new(newWriteRecord(pending)))
 }
 
-func (o *overlay) remove(pending *pendingWrite) {
-	for i := range pending.links {
-		link := &pending.links[i]
-		if pending.State == commit.Committed {
-			o.supersedeOlder(link)
-		}
-		o.links.removeLink(link)
-		if link.write.Delete {
-			o.deleteCount--
+// remove leaves the write's links to its caller.
+func (o *overlay) remove(record *writeRecord) {
+	if o.links.hasRetained() && record.pending.State == commit.Committed {
+		o.supersedeOlder(record.pending)
+	}
+	if record.hasIndexWrites {
+		o.indexKeys.removeWrite(record.pending)
+	}
+	o.countWrite(record, -1)
+}
+
+// supersedeOlder hides the earlier writes to the keys of pending, which would otherwise reappear in place of the stored rows.
+func (o *overlay) supersedeOlder(pending *pendingWrite) {
+	for i, hash := range pending.hashes {
+		for link := range o.links.listRetained(hash) {
+			if link.owner.Index > pending.Index {
+				break
+			}
+			if write := &pending.entry.Writes[i]; link.hasKey(write.Table, write.Key) {
+				link.remove()
+			}
 		}
 	}
-	o.indexKeys.removeWrite(pending)
-	o.links.removeLink(&pending.idLink)
-	if pending.wasSuspendable {
-		o.suspendableCount--
-	}
-	o.bytes -= pending.bytes
-	pending.account.Add(-pending.bytes)
 }
 
 // dependencySet holds Pending transactions. Duplicates are harmless, so only recent ones are removed.

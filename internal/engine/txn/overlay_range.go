@@ -116,10 +116,10 @@ func (o *overlay) selectRowKeys(selector *keySelector) {
 	o.suspended.keys.selectKeys(selector)
 	sortedStart, sortedEnd := o.findSortedOffsets()
 	for offset := range sortedStart {
-		selector.addWrite(o.writes.At(offset))
+		selector.addWrite(o.writes.At(offset).pending)
 	}
 	for offset := sortedEnd; offset < o.writes.Len(); offset++ {
-		selector.addWrite(o.writes.At(offset))
+		selector.addWrite(o.writes.At(offset).pending)
 	}
 }
 
@@ -128,7 +128,7 @@ func (o *overlay) findSortedOffsets() (start, end int) {
 	if o.runs.Len() == 0 {
 		return 0, 0
 	}
-	return findOffset(&o.writes, o.runs.Front().firstIndex), findOffset(&o.writes, o.runs.Back().lastIndex+1)
+	return o.findWriteOffset(o.runs.Front().firstIndex), o.findWriteOffset(o.runs.Back().lastIndex + 1)
 }
 
 // extendRuns adds one run, if enough writes follow the last.
@@ -139,15 +139,15 @@ func (o *overlay) extendRuns() {
 		if end == o.writes.Len() {
 			return
 		}
-		keyCount += len(o.writes.At(end).entry.ListRowWrites())
+		keyCount += len(o.writes.At(end).pending.entry.ListRowWrites())
 	}
 	keys := make([]tableKey, 0, keyCount)
 	for offset := start; offset < end; offset++ {
-		for _, write := range o.writes.At(offset).entry.ListRowWrites() {
+		for _, write := range o.writes.At(offset).pending.entry.ListRowWrites() {
 			keys = append(keys, tableKey{write.Table, write.Key})
 		}
 	}
 	slices.SortFunc(keys, compareTableKeys)
 	keys = slices.CompactFunc(keys, func(left, right tableKey) bool { return compareTableKeys(left, right) == 0 })
-	o.runs.PushBack(sortedRun{o.writes.At(start).Index, o.writes.At(end - 1).Index, keys})
+	o.runs.PushBack(sortedRun{o.writes.At(start).index, o.writes.At(end - 1).index, keys})
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,9 +20,9 @@ func TestLookupVisitsAbortedWritesOnce(t *testing.T) {
 	for i := range writeCount {
 		pending := newPendingWrite(1)
 		pending.entry.Writes = []logentry.Write{{Table: 1, Key: key}}
-		pending.links = []keyLink{{hash: hash}}
+		pending.hashes = []uint64{hash}
 		pending.account = account
-		o.add(pending)
+		o.add(pending, 0, nil)
 		if i > 0 {
 			// The last abort record belongs to the write in the middle.
 			pending.State = commit.Aborted
@@ -31,9 +32,11 @@ func TestLookupVisitsAbortedWritesOnce(t *testing.T) {
 			lastRecord = pending.AbortRecord
 		}
 	}
-	first := o.writes.Front()
+	first := o.writes.Front().pending
 	require.Same(t, first, o.find(hash, 1, key, nil).owner)
-	require.Same(t, first, (*o.links.getBucket(hash)).older.owner, "the list holds one aborted write")
+	require.Len(t, slices.Collect(o.links.listLinks(hash)), 2, "the list holds one aborted write")
+	aborted := o.links.getLink(o.links.findNewest(hash).olderNumber)
+	require.Same(t, first, o.links.getLink(aborted.olderNumber).owner, "a lookup passes only the newest removed link")
 	var dependencies dependencySet
 	o.find(hash, 1, key, &dependencies)
 	require.Equal(t, dependencySet{lastRecord, &first.Transaction}, dependencies)
@@ -44,9 +47,18 @@ func TestEvictedWriteDoesNotUncoverAnOlderOneOfItsKey(t *testing.T) {
 	f := newFixture(t)
 	overlay := &f.sequencer.overlay
 	f.write(newOperation(api.OpPut, "k", "older"))
-	link := &overlay.findByIndex(f.GetLastIndex()).links[0]
+	older := overlay.findByIndex(f.GetLastIndex())
+	f.sequencer.suspendNew(older)
+	f.write(newOperation(api.OpPut, "other", "1"))
+	hash, write := older.hashes[0], &older.entry.Writes[0]
+	overlay.evict(f.GetLastIndex(), f.GetLastIndex())
+	require.Same(t, older, overlay.find(hash, write.Table, write.Key, nil).owner)
+
 	f.write(newOperation(api.OpPut, "k", "newer"))
-	require.NotNil(t, overlay.find(link.hash, link.write.Table, link.write.Key, nil))
-	overlay.remove(overlay.findByIndex(f.GetLastIndex()))
-	require.Nil(t, overlay.find(link.hash, link.write.Table, link.write.Key, nil))
+	require.Equal(t, "newer", string(overlay.find(hash, write.Table, write.Key, nil).write.Value))
+	overlay.evict(f.GetLastIndex(), f.GetLastIndex())
+	require.Nil(t, overlay.find(hash, write.Table, write.Key, nil))
+	overlay.removeRetained(older)
+	require.Empty(t, overlay.links.retained)
+	require.Zero(t, overlay.bytes)
 }

@@ -106,6 +106,8 @@ func (r *prefetchedRequest) planReads(c *catalog) {
 	if r.ID != (api.RequestID{}) {
 		r.key = r.DeriveKey()
 		r.needsRecord = true
+	}
+	if r.Kind != api.KindGet {
 		r.keyHash = c.seed.hashKey(0, r.key[:])
 	}
 	if r.Kind == api.KindWrite {

@@ -153,12 +153,12 @@ func NewSequencer(
 		overlay:        newOverlay(maxOverlayBytes),
 		seed:           hashSeed(h.WallTime().UnixNano()),
 		merged:         mergedIDs{indexes: map[api.RequestID]uint64{}},
-		outcomes:       newOutcomeOverlay(),
 		reservations:   newReservations(),
 		codec:          storedvalue.NewCodec(nil),
 		snapshots:      newSnapshotQueue(store, appender),
 		safeIndexScope: newSafeIndexScope("lost ID"),
 	}
+	s.outcomes = newOutcomeOverlay(s.seed)
 	s.speculator = speculator{s.codec, new(hotRows)}
 	s.currentRows = currentRows{overlay: &s.overlay, hotRows: s.speculator.hotRows}
 	return s

@@ -23,7 +23,7 @@ func (s *Sequencer) AdvanceSpill(maxBytes int) {
 	case s.spill.isRunning:
 	case s.spill.index != 0 && s.spill.index <= s.appliedIndex:
 		s.DropSpill()
-	case s.overlay.bytes > maxBytes && s.overlay.writes.Len() > 0 && s.overlay.writes.Front().Index > s.getStoredIndex():
+	case s.overlay.bytes > maxBytes && s.overlay.writes.Len() > 0 && s.overlay.writes.Front().index > s.getStoredIndex():
 		s.spillOldest()
 	}
 }
@@ -44,7 +44,8 @@ func (s *Sequencer) spillOldest() {
 	var entries []storage.SpilledEntry
 	var lastIndex uint64
 	size := 0
-	for pending := range s.overlay.writes.Iter() {
+	for record := range s.overlay.writes.Iter() {
+		pending := record.pending
 		if pending.State == commit.Pending || size >= maxSpillGroupBytes {
 			break
 		}

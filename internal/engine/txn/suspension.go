@@ -51,7 +51,7 @@ func (s *suspendedSet) visitQueue(take func() *commit.Transaction, visit func(*p
 			return false
 		}
 		pending := s.byIndex[write.Index]
-		keyCount += max(len(pending.links), 1)
+		keyCount += max(len(pending.hashes), 1)
 		visit(pending)
 	}
 	return true
@@ -161,7 +161,7 @@ func (s *Sequencer) release(pending *pendingWrite) {
 	set.keys.removeWrites(pending.entry.ListRowWrites())
 	s.suspendedBytes.GetAccount(pending.Caller.User).Add(-pending.bytes)
 	if pending.entry.Kind == logentry.KindWrite {
-		s.overlay.remove(pending)
+		s.overlay.removeRetained(pending)
 	} else {
 		s.outcomes.remove(pending)
 	}

@@ -138,7 +138,7 @@ func (s *Sequencer) clearUnusedFlag(table api.TableID, key []byte, index uint64)
 	s.writtenTables = nil
 	s.dependencies = s.dependencies[:0]
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors[:0], internal.pending)
-	s.logWrite(internal.pending, s.safeIndexScope)
+	s.logWrite(internal.pending, 0, s.safeIndexScope)
 	s.host.CountEvent("lost_id_used")
 	s.caller = caller
 	s.writtenTables = writtenTables

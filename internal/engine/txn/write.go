@@ -19,13 +19,12 @@ func (r *prefetchedRequest) planWrites() {
 	pending.entry.Fingerprint = r.Fingerprint
 	pending.entry.Origin = r.Origin
 	pending.entry.User = r.User
-	pending.idLink.hash = r.keyHash
 	r.pending = pending
 	r.transaction = evaluate.Plan(r.Operations, r.keys, &pending.entry)
-	pending.links = pending.links[:len(pending.entry.Writes)]
+	pending.hashes = pending.hashes[:len(pending.entry.Writes)]
 	for i := range r.Operations {
 		if offset := r.transaction.GetWriteOffset(i); offset >= 0 {
-			pending.links[offset].hash = r.keys[i].Hash
+			pending.hashes[offset] = r.keys[i].Hash
 		}
 	}
 }
@@ -101,7 +100,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	if err := s.checkSuspension(writeScope); err != nil {
 		return err
 	}
-	s.logWrite(pending, writeScope)
+	s.logWrite(pending, r.keyHash, writeScope)
 	s.startTimer(r, writeScope)
 	s.clientWriteCount++
 	return nil
@@ -148,7 +147,8 @@ func (s *Sequencer) readKey(key *evaluate.Key, name []byte) {
 	}
 }
 
-func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
+// logWrite takes the hash of the entry's ID, if it has one.
+func (s *Sequencer) logWrite(pending *pendingWrite, idHash uint64, writeScope *commit.Scope) {
 	// Logged dependencies serve a merge, which takes only entries with a weak rule, and a successor that aborts one.
 	if len(pending.entry.WeakRules) > 0 || commit.HasRevocable(s.dependencies) {
 		for _, dependency := range s.dependencies {
@@ -164,7 +164,6 @@ func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
 	pending.Results = pending.entry.Results
 	pending.Leader = s.state.Leader
 	pending.account = s.overlayBytes.GetAccount(s.caller.User)
-	s.overlay.add(pending)
 
 	var grantThreshold time.Duration
 	s.tableIDs = s.tableIDs[:0]
@@ -174,7 +173,7 @@ func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
 	}
 	slices.Sort(s.tableIDs)
 	s.tracker.AddWrite(s.now, &pending.Transaction, writeScope, s.tableIDs, grantThreshold, s.dependencies)
-	s.overlay.setKeyOrders(pending, pending.Follow(len(pending.links), s.predecessors))
+	s.overlay.add(pending, idHash, pending.Follow(len(pending.hashes), s.predecessors))
 	if isSuspended {
 		s.suspendNew(pending)
 	}

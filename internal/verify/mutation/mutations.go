@@ -114,7 +114,7 @@ var mutations = []mutation{
 	// Suspended writes.
 	forceCondition("suspension_record_is_safe", "engine/commit/tracker.go", "write.suspension.recordIndex <= safeIndex"),
 	{"new_dependent_is_suspended", "engine/txn/suspension.go", "isSuspended = s.waitsForSuspended()", ""},
-	{"overwrite_follows", "engine/txn/write.go", "len(pending.links), s.predecessors", "len(pending.links), nil"},
+	{"overwrite_follows", "engine/txn/write.go", "len(pending.hashes), s.predecessors", "len(pending.hashes), nil"},
 	{"overwrite_bypasses_abort", "engine/commit/overwrites.go", "linkOrders(order.predecessor, order.successor)",
 		"linkOrders(order.predecessor, nil)\nlinkOrders(nil, order.successor)"},
 	{"dependents_are_suspended", "engine/commit/suspension.go", "range suspended[i].listBlocked()", "range suspended[i].listBlocked()[:0]"},
@@ -122,7 +122,7 @@ var mutations = []mutation{
 	disableCondition("resume_ends_chain", "engine/commit/suspension.go", "!write.waitQueue.scope.IsRevocable"),
 	disableCondition("abort_names_copy", "engine/commit/abort.go", "resumeIndex != 0"),
 	disableCondition("visible_awaits_copy", "engine/commit/acknowledge.go", "resumeIndex > index"),
-	{"overlay_supersedes_intent", "engine/txn/overlay.go", "o.supersedeOlder(link)\n", "\n"},
+	{"overlay_supersedes_intent", "engine/txn/overlay.go", "o.supersedeOlder(record.pending)\n", "\n"},
 	{"epoch_drops_intents", "storage/kvstore/apply.go", "a.closeEarlierIntents(&frame.Header, previousEpoch)", "_ = previousEpoch"},
 	disableCondition("local_read_avoids_intent", "engine/localread.go", "hasIntent || addedAfter != addedBefore"),
 	disableCondition("merge_counts_resumed", "engine/merge/selector.go", "resumeIndex != 0"),
