@@ -39,11 +39,11 @@ func Run(name, description string, commands any) {
 	defer stop()
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stop)
-	parser := newParser(ctx, commands, kong.Name(name), kong.Description(description))
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
 	}
+	parser := newParser(ctx, commands, kong.Name(name), kong.Description(description), ignoreOtherCommands(commands, arguments[0]))
 	command, err := parser.Parse(arguments)
 	if err == nil {
 		err = command.Run()
