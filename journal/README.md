@@ -88,6 +88,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Direct replies](direct-replies.md) | A writer for each router's link, parked streams, and frames encoded outside the loop |
 | [Reads by frames](reads-by-frames.md) | A confirmed frame replaces the query for a read's epoch |
 | [The sequencer's cache misses](sequencer-cache-misses.md) | A pipeline of prefetches, whose gain shows only in a whole cluster |
+| [The overlay's links expire by number](overlay-expiry.md) | An eviction touches no write and no bucket; what still bounds the leader |
 | [A log write without a wake-up](log-write-without-wakeup.md) | Profiles of the leader and a replica at 90,000 writes/s, and five options that were not kept |
 | [The leader's loop](leader-loop.md) | Batches are prepared where they arrive, which halves the loop's time per write |
 | [Value compression](value-compression.md) | Once per value, at the gateway, with trained dictionaries |
