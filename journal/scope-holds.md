@@ -1,4 +1,6 @@
-# One hold for each step
+# When to hold a scope degraded
+
+The first design had one hold for each step. [The second](#the-second-design-a-hold-for-each-replica), which is in use, returns it to the replicas.
 
 ## Problem
 
@@ -10,9 +12,9 @@ Each layer had been added for one reported pattern, and the guide could not expl
 
 A client sees the transitions of a scope, whichever replica causes them. So the limit belongs to the step.
 
-## The rule
+## The first design
 
-[The guide](../docs/guide/scopes.md#the-monitor) states it. `lateness.go` says what a fault is, and `hold.go` how long the step stays degraded after one. The grace period and the prediction of a rising latency are [unchanged](degrade-policy.md).
+A fault was one replica's lateness for a third of the time, or stalls of any replicas beyond 0.2 s plus 2% of the time. It held the step for 1, 13 and then 30 s. The grace period and the prediction of a rising latency are [unchanged](degrade-policy.md).
 The commit "Limit a scope's flapping per step instead of per replica" removed the former rule.
 
 ## Replays
@@ -84,3 +86,76 @@ Two more cases became worse. A single stall of over 0.2 s now costs 1 s more. An
 
 I expected the loss trace to need a count of all replicas' short stalls together. It does not: once any replica has had a fault, the faults of the others renew the hold. Replays from eight starting points had 1 to 3 transitions.
 Such a count would also have taken every strict receipt from the second row of the first table.
+
+## The second design: a hold for each replica
+
+**The price was too high.** Stalls every 10 s left 21% of the receipts strict ([F584](bugs/f584-rare-stalls-hold-a-scope.md)), and the main job on separate machines 3%, where timeouts alone left 39% ([F655](bugs/f655-busy-replica-holds-a-scope.md)).
+A user reads receipts, and a transition costs that user nothing but 20 ms of timeouts. So where the targets conflict, the strict receipts now win. [The guide](../docs/guide/scopes.md#the-monitor) states the rule.
+
+Each cell has the strict receipts in percent, and the most transitions in a minute. Synthetic traces have nine nodes and last 20 minutes. Their stalls take 150 to 300 ms and come at exponential intervals, unless a row says otherwise.
+The parameters were chosen on these traces, so this is no independent evaluation. "Four holds" is the rule of 0.4.0.
+
+| Trace | Timeouts alone | Four holds | One hold for the step | **In use** |
+|---|---|---|---|---|
+| Recorded: separate machines, one late for up to 46% of the time; 20 s, repeated | 65.9; 19 | | 38.5; 19 | 65.8; 19 |
+| Recorded: the same, one late for up to 90% in episodes; 18 s, repeated | 45.1; 25 | | 7.0; 7 | 42.8; 25 |
+| Recorded: 1% loss on all nodes | 36.8; 33 | 21.9; 15 | 8.1; 1 | 9.3; 3 |
+| A random node stalls every 30 s | 99.2; 8 | 99.2; 8 | 91.9; 8 | 99.1; 8 |
+| Every 10 s | 97.8; 26 | 97.6; 24 | 30.3; 9 | 95.6; 24 |
+| Every 5 s | 95.7; 33 | 95.3; 33 | 9.5; 7 | 81.3; 28 |
+| Every 2 s | 90.8; 62 | 89.9; 62 | 0.7; 3 | **29.3; 38** |
+| Every second | 81.8; 84 | 80.2; 84 | 0.3; 3 | 0.4; 2 |
+| Every 10 s, half of them on one node | 97.8; 26 | 92.0; 24 | 30.3; 9 | 96.2; 24 |
+| Every 20 s, for 150 to 600 ms | 98.2; 12 | 98.0; 14 | 56.0; 9 | 94.2; 14 |
+| One node, 300 ms in every 2 s | 86.2; 61 | 3.9; 3 | 3.1; 3 | 4.5; 5 |
+| Three of four replicas in turn, 450 ms in every 6 s | 92.8; 21 | 92.3; 21 | 2.5; 3 | 10.1; 13, then none |
+
+A third trace of separate machines, of 48 s, was recorded after the parameters were chosen. It has 35.9% strict receipts, against 36.2% under timeouts alone.
+Four other seeds of the stalls every 10 s gave 96.3 to 97.8%, with a mean of 97.0. With the stalls exactly 10 s apart there is no hold.
+Of the 2.3 points that the second row loses, 1.6 remain once the monitor has measured the noise.
+
+### What each part gains
+
+| Part | Without it | With it |
+|---|---|---|
+| Larger allowances, under one hold for the step | 30.3% with stalls every 10 s | 97.3% |
+| A hold for each replica | 79.5% with stalls of up to 600 ms | 94.4% |
+| Lateness is a fault above 60% of the time, not 33% | 59.8% on a minute of the first recorded trace | 65.8% |
+| No hold while the other replicas are noisy | 37.2% on one copy of the second | 42.8% on five |
+| The shared allowance | 50 transitions a minute with a stall every second, and 5 under recorded loss | 9 and 3 |
+
+### Where the targets conflict
+
+**Packet loss and moving stalls are the same thing at different rates.** A retransmission timeout is a stall of 200 ms on a random replica. One rate must separate "hold" from "leave", and near it a scope has the worst of both, as in the bold cell.
+The first minute of loss has at most four transitions only if its first two or three stalls earn a hold, and rare stalls sometimes come as close together. Strict receipts in percent, by the mean interval of the stalls:
+
+| Shared allowance | 10 s, mean of four seeds | 5 s | 2 s | 1 s | Transitions under recorded loss |
+|---|---|---|---|---|---|
+| None | 97.7 | 94.8 | 74.9 | 21.7 | 5 |
+| 0.6 s plus 10% | 97.7 | 94.4 | 38.8 | 1.0 | 5 |
+| 0.4 s plus 20% | 97.4 | 93.7 | 54.6 | 1.8 | 5 |
+| **0.4 s plus 10%** | 97.0 | 92.0 | 21.9 | 0.5 | 3 |
+
+**A swinging replica and a noisy machine are the same too.** In the second recorded trace, one replica is late for 60 to 90% of several seconds, recovers, and is late again 10 s later. Only the rest of the cluster tells the two apart.
+So a noisy cluster flaps as it does under timeouts alone: 1% loss on nine nodes that lacked CPU had 7 transitions in a minute, against 3 without that exception and 13 under timeouts.
+
+### Options that lost
+
+| Option | Result |
+|---|---|
+| Only a shared allowance | 0.3 s plus 10% left 95.4% with stalls every 10 s, and one replica that stalls for 150 ms in every 1.2 s flapped 33 times a minute |
+| A replica's stalls count only beyond those of the others, as in 0.4.0 | 89.9% with stalls every 2 s, but 77 transitions a minute with one every second |
+| Only unbroken lateness is a fault | A replica that is late for three quarters of the time caused 14 transitions a minute |
+| Any replica's stall or fault renews a hold | The same 5 transitions under recorded loss, and under 2 points of difference with nine nodes |
+| 30 s from the previous restore, not from the degrade | Up to 7 transitions a minute from one replica |
+
+### Tests that state the choice
+
+| Test | Limit | Why |
+|---|---|---|
+| 300 ms in every 2 s on one replica | 5 transitions, before 4 | A hold at the first stall is F584. One of 13 s at the second costs over a point with stalls every 10 s, by calculation |
+| A retransmission every second | 7 transitions, all in the first 15 s; before 4 | The first table of this section |
+| Several replicas in turn | None after each has had three stalls; before 4 in all. Four replicas with one stall in 40 s each are left out | A shared hold costs 15 points on random stalls of that length |
+| The advice for a stall of 500 ms | The same tolerance | Its replica is now 1 ms slower than the others. It tied with the majority at random, in 8 frames of one run and 3 of the next |
+| Two distant stalls of 400 ms | 1 s of hold each, unlike in 0.4.0 | Unchanged. That hold joins the first stalls of packet loss |
+| A pause after three faults | 30 s after the restore, not 20 s as in 0.4.0 | Unchanged. The last of the options above |

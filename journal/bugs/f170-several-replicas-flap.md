@@ -12,6 +12,6 @@ The same case on real processes then gave 23 transitions in its 60 s. In a repla
 **Cost.** Stalls that do move at random pass that test at most once in 500, and can then earn a hold.
 
 **The rest.** Stalls that hit most replicas, such as three of four, or too few stalls for the test, still caused two transitions each: 100 in five minutes, for a stall of 0.45 s every 6 s.
-[One hold for each step](../scope-holds.md) replaced this fix and those of F71, and that case now has 3 transitions.
+[An allowance for each replica](../scope-holds.md) replaced this fix and those of F71. That case now has 13 transitions in its first 40 s, and then none.
 
-**Test.** `TestStallsOfSeveralReplicasInTurnCauseFewTransitions` (`internal/engine/monitor`).
+**Test.** `TestStallsOfSeveralReplicasInTurnStopCausingTransitions` (`internal/engine/monitor`).

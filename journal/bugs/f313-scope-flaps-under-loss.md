@@ -6,6 +6,6 @@
 
 **Cause.** Every hold belonged to one replica. Retransmissions hit all replicas in turn, so none earned a lasting one, while a replica's second long stall earned 13 s at once.
 
-**Fix.** [One hold for each step](../scope-holds.md).
+**Fix.** [An allowance for stalls](../scope-holds.md), of which the replicas share one.
 
 **Tests.** `TestRecordedPacketLossCausesFewTransitions` and `TestTwoIsolatedPausesCostUnderTwoSeconds` (`internal/engine/monitor`).

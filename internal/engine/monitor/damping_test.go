@@ -93,9 +93,10 @@ func TestRecurringStallsOfTheSameReplicasCauseFewTransitions(t *testing.T) {
 		nodes                  api.NodeSet
 		maxCount               int
 	}{
-		// The first two of these stalls may be isolated ones, which earn no long hold. So the third is a transition.
+		// Two of these stalls may be a noisy cluster's, and earn no long hold. So the third is a transition.
 		{150 * ms, 300 * ms, 2 * time.Second, 1 << faultyNode, 5},
-		{strictTimeout, 300 * ms, 2 * time.Second, 1 << faultyNode, 4},
+		{strictTimeout, 300 * ms, 2 * time.Second, 1 << faultyNode, 5},
+		{strictTimeout, 400 * ms, 2 * time.Second, 1 << faultyNode, 4},
 		{strictTimeout, 150 * ms, 1200 * ms, 1 << faultyNode, 4},
 		{strictTimeout, 400 * ms, 12 * time.Second, 0b11000, 4},
 	} {
@@ -194,9 +195,14 @@ func TestStallsOfDifferentReplicasCauseNoHold(t *testing.T) {
 // assertNoCost asserts that the monitor gives nearly as many strict receipts as timeouts alone.
 func assertNoCost(t *testing.T, r recording) {
 	t.Helper()
+	assertCostBelow(t, r, 0.5)
+}
+
+func assertCostBelow(t *testing.T, r recording, percentagePoints float64) {
+	t.Helper()
 	timeoutOnly, predictive := r.replay(t, PolicyTimeoutOnly), r.replay(t, PolicyPredictive)
 	t.Logf("timeout: %v; predictive: %v", timeoutOnly, predictive)
-	assert.InDelta(t, timeoutOnly.getStrictPercent(), predictive.getStrictPercent(), 0.5)
+	assert.InDelta(t, timeoutOnly.getStrictPercent(), predictive.getStrictPercent(), percentagePoints)
 }
 
 func TestCommonStallsCauseNoHoldOfADistantReplica(t *testing.T) {

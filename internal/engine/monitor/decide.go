@@ -58,7 +58,7 @@ type ScopeState struct {
 
 type stepState struct {
 	// skipped holds the replicas that the step does not wait for. held is those of them that are skipped even while they
-	// are in time: for the hold, or for a rising latency.
+	// are in time: for a hold, or for a rising latency.
 	skipped, held api.NodeSet
 	// skippedAt holds the time at which each replica last entered skipped.
 	skippedAt [api.MaxMembers]host.Time
@@ -66,8 +66,8 @@ type stepState struct {
 	cause    api.NodeID
 	replicas [api.MaxMembers]lateness
 	stalls   stallHistory
-	budget   stallBudget
-	hold     hold
+	// sharedBudget counts the time in which the step waits for any stalled replica.
+	sharedBudget stallBudget
 	// fallbackTimelyAt is when a later step was last expected to be met within this one's timeout.
 	fallbackTimelyAt host.Time
 }
@@ -96,7 +96,7 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 }
 
 // updateSkipped skips the late replicas whose stall exceeds the timeout by the grace period, those whose latency is
-// rising, and those that caused the hold. fallbackWait is how long the fastest later step takes.
+// rising, and those that are held. fallbackWait is how long the fastest later step takes.
 func (m *Monitor) updateSkipped(
 	now host.Time, elapsed time.Duration, step *stepState, definition *scope.Step, fallbackWait time.Duration,
 ) {
@@ -115,13 +115,12 @@ func (m *Monitor) updateSkipped(
 		step.fallbackTimelyAt = now
 	}
 	isFallbackUsuallyTimely := now-step.fallbackTimelyAt < maxGrace
-	previous, previousHeld := step.skipped, step.held
+	previous := step.skipped
 	step.skipped = nodes & m.replicas.GetSuspects()
-	step.held = 0
 	var stalled, faulty api.NodeSet
 	for node := range nodes.All() {
 		record, wait := &step.replicas[node], m.waits.get(node)
-		wasHeld := previousHeld.Contains(node)
+		wasHeld := step.held.Contains(node)
 		switch {
 		case wait > lateWait:
 			record.addLateTime(now, elapsed)
@@ -132,7 +131,7 @@ func (m *Monitor) updateSkipped(
 				faulty = faulty.With(node)
 			}
 			// If the later steps time out as well, the step has no strict receipts between the stalls, and cannot flap.
-			if now-record.lateSince > minLongStall && !isStarting && isFallbackUsuallyTimely {
+			if min(now-record.lateSince, wait-timeout) > minStallExcess && !isStarting && isFallbackUsuallyTimely {
 				stalled = stalled.With(node)
 			}
 			// While the later steps also exceed the timeout, an early skip would speed up no write.
@@ -142,37 +141,52 @@ func (m *Monitor) updateSkipped(
 			}
 		case wait > timeout && previous.Contains(node) && record.lateSince != 0 && isFallbackUsuallyTimely:
 			// A stall of all nodes hides a slow replica, which has not recovered.
-			record.reduceLateness(elapsed)
 			step.skipped = step.skipped.With(node)
 		default:
 			if record.lateSince != 0 && !wasHeld {
 				step.stalls.addStall(record.peakExcess)
 			}
-			record.lateSince = 0
-			record.peakExcess = 0
-			record.reduceLateness(elapsed)
+			record.addTimelyTime(now, elapsed)
 		}
 		if (wasHeld || wait >= timeout*risingPercent/100) && m.replicas.IsLatencyRising(node, timeout, wait) {
 			record.recordRise(now)
 		}
-		if record.isRising(now) {
-			step.held = step.held.With(node)
-		}
 	}
-	isExhausted := step.budget.update(elapsed, !definition.Rule.IsMetBy(nodes&^stalled))
-	if isExhausted || !definition.Rule.IsMetBy(nodes&^faulty) {
-		step.hold.recordFault(now, stalled|faulty)
-	}
-	if step.hold.isActive(now) {
-		step.held |= step.hold.nodes
-	}
+	step.held = step.updateHolds(now, elapsed, definition, stalled, faulty)
 	step.skipped |= step.held
 	for node := range (step.skipped &^ previous).All() {
 		step.skippedAt[node] = now
 	}
 }
 
-// updateCause prefers a replica's lasting fault to the other causes of the hold, and those to a brief skip. It keeps
+// updateHolds returns the held replicas. Those in faulty have a fault, and so do those in stalled that exceed a limit.
+func (s *stepState) updateHolds(
+	now host.Time, elapsed time.Duration, definition *scope.Step, stalled, faulty api.NodeSet,
+) (held api.NodeSet) {
+	nodes, minStall := definition.Rule.GetNodes(), definition.Timeout+minStallExcess
+	if s.sharedBudget.update(sharedLimit, elapsed, minStall, !definition.Rule.IsMetBy(nodes&^stalled)) {
+		faulty |= stalled
+	}
+	var totalNoise time.Duration
+	for node := range nodes.All() {
+		s.replicas[node].reduceNoise(elapsed)
+		totalNoise += s.replicas[node].noise
+	}
+	for node := range nodes.All() {
+		record := &s.replicas[node]
+		isFaulty := record.budget.update(replicaLimit, elapsed, minStall, stalled.Contains(node)) || faulty.Contains(node)
+		isQuiet := totalNoise-record.noise <= noiseMemory*maxNoisePercent/100
+		if isFaulty && isQuiet {
+			record.hold.recordFault(now, !definition.Rule.IsMetBy(nodes&^s.held))
+		}
+		if isFaulty || record.hold.isActive(now) || (record.isRising(now) && isQuiet) {
+			held = held.With(node)
+		}
+	}
+	return held
+}
+
+// updateCause prefers a replica's lasting fault to a hold, and that to a brief skip. It keeps
 // the cause if it can, so that stalls that move between the replicas are not an event each.
 func (m *Monitor) updateCause(now host.Time, step *stepState) {
 	var faulty api.NodeSet
@@ -181,7 +195,7 @@ func (m *Monitor) updateCause(now host.Time, step *stepState) {
 			faulty = faulty.With(node)
 		}
 	}
-	candidates := cmp.Or(faulty, step.hold.listCauses(now, m.replicas.GetNodes()), step.skipped)
+	candidates := cmp.Or(faulty, step.held, step.skipped)
 	if step.cause != api.NoNode && candidates.Contains(step.cause) {
 		return
 	}

@@ -103,7 +103,7 @@ func (m *Monitor) describeChange(now host.Time, state *ScopeState, next decision
 		wait := m.waits.findForRule(&skipped.Rule).Round(100 * time.Microsecond)
 		event.Detail = fmt.Sprintf("predicted wait for %s is %v against a timeout of %v; %s",
 			skipped.Rule.Text, wait, skipped.Timeout, m.replicas.DescribeNode(now, cause.node))
-		if hold := &state.steps[cause.step-1].hold; hold.isActive(now) && hold.duration > firstHold {
+		if hold := &state.steps[cause.step-1].replicas[cause.node].hold; hold.isRepeated(now) {
 			event.Detail += fmt.Sprintf("; a repeated fault, so the restore waits for at least %v",
 				(hold.endsAt - now).Round(time.Second))
 		}

@@ -42,7 +42,7 @@ func TestOperatorStepIsListedAndHidesTheMonitor(t *testing.T) {
 	pause := tr.pauseNodes(1<<2, 2*time.Second)
 	tr.advanceTime(time.Second, pause)
 	tr.state.OperatorStep = 0
-	tr.advanceTime(3*time.Second+repeatedHold, pause)
+	tr.advanceTime(4*time.Second, pause)
 	assert.Equal(t, []string{"1 to 1 by monitor, node 2", "1 to 0 by monitor, node 2"}, tr.formatEvents())
 }
 

@@ -3,7 +3,6 @@ package monitor
 import (
 	"time"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -16,17 +15,13 @@ const (
 	flapInterval = 30 * time.Second
 )
 
-// hold keeps a step degraded until it has had no fault for a time. It grows while each degrade follows the previous
-// restore within flapInterval: the second waits for repeatedHold, and later ones also last at least flapInterval.
+// hold skips a replica until it has had no fault for a time. It grows while each fault follows the previous restore
+// within flapInterval: the second waits for repeatedHold, and later ones also last at least flapInterval.
 //
-// A degrade cannot be prevented, so only a later restore limits the transitions. The limit belongs to the step, because
-// a client sees the same transition whichever replica has caused it. The price is the strict receipts between faults.
+// A degrade cannot be prevented, so only a later restore limits the transitions. The price is the strict receipts
+// between the faults. Only a replica's own faults lengthen its hold, since those of different replicas predict nothing.
 type hold struct {
-	// nodes caused the last fault.
-	nodes api.NodeSet
-	// faultAt holds the last moment at which each replica was among nodes, or 0.
-	faultAt [api.MaxMembers]host.Time
-	// endsAt is at least duration after the last moment of that fault, or 0.
+	// endsAt is at least duration after the last moment of the last fault, or 0.
 	endsAt   host.Time
 	duration time.Duration
 	// repeatCount is the number of earlier holds that each ended within flapInterval of the next one's start.
@@ -35,8 +30,11 @@ type hold struct {
 
 func (h *hold) isActive(now host.Time) bool { return now < h.endsAt }
 
-// recordFault starts or renews the hold.
-func (h *hold) recordFault(now host.Time, nodes api.NodeSet) {
+// isRepeated reports whether the hold is active, and longer than firstHold.
+func (h *hold) isRepeated(now host.Time) bool { return h.isActive(now) && h.duration > firstHold }
+
+// recordFault starts or renews the hold. If isStepHeld, the fault causes no transition, and need not last flapInterval.
+func (h *hold) recordFault(now host.Time, isStepHeld bool) {
 	if !h.isActive(now) {
 		h.repeatCount++
 		if h.endsAt == 0 || now-h.endsAt >= flapInterval {
@@ -48,28 +46,14 @@ func (h *hold) recordFault(now host.Time, nodes api.NodeSet) {
 		if h.repeatCount >= 2 || (h.repeatCount == 1 && isBridged) {
 			h.duration = repeatedHold
 		}
-		if h.repeatCount >= 2 {
+		if h.repeatCount >= 2 && !isStepHeld {
 			h.endsAt = now + flapInterval
 		}
 	}
-	h.nodes = nodes
 	h.endsAt = max(h.endsAt, now+h.duration)
-	for node := range nodes.All() {
-		h.faultAt[node] = now
-	}
-}
-
-// listCauses returns those of nodes whose own faults would keep the hold active.
-func (h *hold) listCauses(now host.Time, nodes api.NodeSet) (causes api.NodeSet) {
-	for node := range nodes.All() {
-		if h.isActive(now) && (h.nodes.Contains(node) || (h.faultAt[node] != 0 && now-h.faultAt[node] < h.duration)) {
-			causes = causes.With(node)
-		}
-	}
-	return causes
 }
 
 // newInheritedHold continues a previous leader's hold, of which only the end is known.
-func newInheritedHold(now, endsAt host.Time, nodes api.NodeSet) hold {
-	return hold{nodes: nodes, endsAt: min(endsAt, now+flapInterval), duration: repeatedHold, repeatCount: 1}
+func newInheritedHold(now, endsAt host.Time) hold {
+	return hold{endsAt: min(endsAt, now+flapInterval), duration: repeatedHold, repeatCount: 1}
 }

@@ -61,20 +61,8 @@ func TestTwoIsolatedPausesCostUnderTwoSeconds(t *testing.T) {
 	}
 }
 
-func TestRareShortStallsCauseNoHold(t *testing.T) {
-	tr := newHealthyTrace(t, strictText)
-	var stalledTime time.Duration
-	for tr.elapsed < 3*time.Minute {
-		stall := tr.drawDuration(120*ms, 210*ms)
-		stalledTime += stall
-		tr.advanceTime(10*time.Second, tr.pauseNodes(1<<tr.random.IntN(nodeCount), stall))
-	}
-	assert.Less(t, tr.degradedTime, stalledTime)
-}
-
-// This expected failure asserts the wrong behaviour in journal/bugs/f584-rare-stalls-hold-a-scope.md.
-// Correct: the degraded time is below the stalled time.
-func TestKnownBugF584LongStallsOfDifferentReplicasCauseAHold(t *testing.T) {
+// See journal/bugs/f584-rare-stalls-hold-a-scope.md.
+func TestLongStallsOfDifferentReplicasCauseNoHold(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
 	var stalledTime time.Duration
 	for count := 0; tr.elapsed < 3*time.Minute; count++ {
@@ -86,31 +74,63 @@ func TestKnownBugF584LongStallsOfDifferentReplicasCauseAHold(t *testing.T) {
 		stalledTime += stall
 		tr.advanceTime(10*time.Second, tr.pauseNodes(1<<node, stall))
 	}
-	t.Logf("degradedTime=%v stalledTime=%v", tr.degradedTime, stalledTime)
-	assert.Greater(t, tr.degradedTime, stalledTime)
+	assert.Less(t, tr.degradedTime, stalledTime)
 }
 
-// See journal/bugs/f170-several-replicas-flap.md.
-func TestStallsOfSeveralReplicasInTurnCauseFewTransitions(t *testing.T) {
+func TestStallsAtRandomTimesCostUnderTwoPoints(t *testing.T) {
+	tr := newHealthyTrace(t, strictText)
+	tr.appendInterval = 5 * ms
+	tr.stallRandomNodes(20*time.Minute, 10*time.Second, func() time.Duration { return tr.drawDuration(150*ms, 300*ms) })
+	assertCostBelow(t, tr.getRecording(t), 2)
+}
+
+// The trace is from separate machines, of which one is late for up to 46% of the time.
+// See journal/bugs/f655-busy-replica-holds-a-scope.md.
+func TestRecordedBusyReplicaCausesNoHold(t *testing.T) {
+	assertNoCost(t, loadRecording(t, "testdata/faults/busy-replica-90000.trace.gz").repeat(time.Minute))
+}
+
+// The trace is from the same machines, of which one is late for up to 90% of the time, in episodes of a few seconds.
+func TestRecordedNoisyMachinesCostUnderTwoPoints(t *testing.T) {
+	recorded := loadRecording(t, "testdata/faults/noisy-machines-90000.trace.gz")
+	// The monitor has measured no noise when the first copy of the trace starts.
+	start, repeated := recorded.getDuration(), recorded.repeat(90*time.Second)
+	timeoutOnly := repeated.replay(t, PolicyTimeoutOnly).selectSpan(start, time.Hour)
+	predictive := repeated.replay(t, PolicyPredictive).selectSpan(start, time.Hour)
+	t.Logf("timeout: %v; predictive: %v", timeoutOnly, predictive)
+	assert.InDelta(t, timeoutOnly.getStrictPercent(), predictive.getStrictPercent(), 2)
+}
+
+// Each replica earns its own hold within three of its stalls. See journal/bugs/f170-several-replicas-flap.md.
+func TestStallsOfSeveralReplicasInTurnStopCausingTransitions(t *testing.T) {
 	for stallingCount := 2; stallingCount < nodeCount; stallingCount++ {
 		for _, interval := range []time.Duration{1500 * ms, 6 * time.Second, 7 * time.Second, 10 * time.Second} {
+			period := time.Duration(stallingCount) * interval
+			if period > flapInterval {
+				continue // No replica's stalls recur.
+			}
 			t.Run(fmt.Sprint(stallingCount, interval), func(t *testing.T) {
 				t.Parallel()
 				tr := newHealthyTrace(t, strictText)
+				start := tr.elapsed
 				for count := 0; tr.elapsed < 5*time.Minute; count++ {
 					tr.advanceTime(interval, tr.pauseNodes(1<<(1+count%stallingCount), 450*ms))
 				}
-				assert.LessOrEqual(t, len(tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()), 4)
+				times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
+				assert.LessOrEqual(t, times[len(times)-1], start+2*period)
 			})
 		}
 	}
 }
 
 func TestRetransmissionsOnAllLinksCauseFewTransitionsAndEvents(t *testing.T) {
-	for _, meanInterval := range []time.Duration{250 * ms, 500 * ms, time.Second} {
+	// The first stalls of the last case are as far apart as those of a noisy cluster can be, which earn no hold.
+	for meanInterval, maxCount := range map[time.Duration]int{250 * ms: 4, 500 * ms: 4, time.Second: 7} {
 		tr := newHealthyTrace(t, strictText)
 		tr.stallRandomNodes(2*time.Minute, meanInterval, func() time.Duration { return tr.drawDuration(200*ms, 250*ms) })
-		assert.LessOrEqual(t, len(tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()), 4, meanInterval)
+		times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
+		assert.LessOrEqual(t, len(times), maxCount, meanInterval)
+		assert.Less(t, times[len(times)-1], 15*time.Second, meanInterval)
 		assert.LessOrEqual(t, len(tr.events), 24, "a stall is no event; meanInterval=%v", meanInterval)
 		tr.advanceTime(repeatedHold+time.Second, setFaultyLatency(0))
 		assert.Zero(t, tr.state.Step, meanInterval)
@@ -129,7 +149,7 @@ func TestHoldGrowsWithRepeatedFaultsAndStartsAgain(t *testing.T) {
 		{20 * time.Second, flapInterval},
 	} {
 		now := h.endsAt + fault.sinceRestore
-		h.recordFault(now, 1<<faultyNode)
+		h.recordFault(now, false)
 		assert.Equal(t, fault.expected, h.endsAt-now, fault)
 	}
 }

@@ -1,5 +1,5 @@
 // Package monitor decides, on the write leader, which replicas each step of each scope does not wait for. It skips a
-// replica while it is late, and holds a step degraded after a fault.
+// replica while it is late, and holds it for a time after a fault.
 package monitor
 
 import (
@@ -88,10 +88,12 @@ func (m *Monitor) selectHeld() (nodes api.NodeSet) {
 func (m *Monitor) GetHold() (result metadata.Hold) {
 	for _, state := range m.scopes {
 		for i := 0; i < len(state.steps) && state.siblingCount == nil; i++ {
-			if own := &state.steps[i].hold; own.isActive(m.updatedAt) && own.duration > firstHold {
-				result.Nodes |= own.nodes
-				result.EndsAt = max(result.EndsAt, own.endsAt.Truncate(holdResolution))
-				result.StepTimeout = max(result.StepTimeout, state.definition.Steps[i].Timeout)
+			for node := range state.steps[i].held.All() {
+				if own := &state.steps[i].replicas[node].hold; own.isRepeated(m.updatedAt) {
+					result.Nodes = result.Nodes.With(node)
+					result.EndsAt = max(result.EndsAt, own.endsAt.Truncate(holdResolution))
+					result.StepTimeout = max(result.StepTimeout, state.definition.Steps[i].Timeout)
+				}
 			}
 		}
 	}
@@ -103,10 +105,10 @@ func (m *Monitor) Track(name string, definition *scope.Scope) *ScopeState {
 	state := &ScopeState{name: name, definition: definition, steps: make([]stepState, len(definition.Steps)-1)}
 	for i := range state.steps {
 		state.steps[i].cause = api.NoNode
-		inherited, step := &m.Inherited, &definition.Steps[i]
-		if nodes := step.Rule.GetNodes(); m.updatedAt < inherited.EndsAt && step.Timeout <= inherited.StepTimeout &&
-			!step.Rule.IsMetBy(nodes&^inherited.Nodes) {
-			state.steps[i].hold = newInheritedHold(m.updatedAt, inherited.EndsAt, nodes&inherited.Nodes)
+		if inherited := &m.Inherited; m.updatedAt < inherited.EndsAt && definition.Steps[i].Timeout <= inherited.StepTimeout {
+			for node := range inherited.Nodes.All() {
+				state.steps[i].replicas[node].hold = newInheritedHold(m.updatedAt, inherited.EndsAt)
+			}
 		}
 	}
 	m.scopes = append(m.scopes, state)

@@ -19,7 +19,7 @@ type Policy uint8
 
 // Policies.
 const (
-	// PolicyPredictive skips a replica that is late or about to be, and holds a step that has had a fault.
+	// PolicyPredictive skips a replica that is late or about to be, and holds one that has had a fault.
 	PolicyPredictive Policy = iota
 	// PolicyTimeoutOnly never degrades a scope; each commit waits for its own timeout.
 	PolicyTimeoutOnly
