@@ -1,6 +1,6 @@
-# F252: a backlog drains slowly on links with little to spare
+# F252: a backlog drained slowly on links with little to spare
 
-Reduced, and still open. It delays recovery, and causes no loss or wrong answer.
+It delayed recovery, and caused no loss or wrong answer.
 
 **Found by** a model's traces of the slowest seeds of `TestClusterConvergesAfterRandomFaults`, after [F211](f211-repairs-of-shards-in-transit.md) was fixed.
 
@@ -26,7 +26,23 @@ After a pause or a stall, a gateway now restarts the spare rate at half of its u
 
 **Cost.** For some seconds after a leader change, the window of a user with a low rate grows only with that rate, so a sudden burst can wait about 100 ms longer.
 
-**Still open.** The links could drain that backlog in little more than 2 s. A write leaves the admission window once a later one is answered, so the `async` quarter of this load lets the others queue at the leader for over 500 ms.
-The last two rows of the first table then still apply. The share of failing seeds with random faults was not measured again.
+**The second cause** was that replicas left the live stream for a lag that all of them shared. Those eight seeds had been lucky: of 24, eleven took over 7 s. Even the smaller backlog takes the links about 0.5 s, which is the lag at which a replica is sent to a peer.
+Its feed takes the link of a relay, so the others lag too. In one trace, two peers fed six replicas while the leader's link was three quarters idle.
 
-**Tests.** `TestBacklogOfAGatewayDoesNotFloodSlowLinks`, and the expected failure `TestKnownBugF252BacklogOfAGatewayDrainsSlowly`.
+A replica now stays with the leader while its lag exceeds the median by at most 0.5 s, up to a lag of 1 s. The table has the seconds until the last late write is 1 s old, in 24 seeds. A run ends at 12 s.
+
+| Change | Mean | Worst |
+|---|---|---|
+| None | 6.8 | 12 |
+| A source of a feed takes fewer turns as a relay | 6.5 | 12 |
+| That, and an answered write frees no earlier one from the admission window, which had been the suspect | 6.1 | 12 |
+| The first, and the leader feeds the replicas once each peer has two | 5.8 | 12 |
+| Those two, and no parity during a backlog | 6.3 | 12 |
+| Only the lag beyond the lowest replica's counts | 3.3 | 12 |
+| Only the lag beyond the median counts | 2.1 | 3.75, but the only live peer no longer fed a returning majority |
+| That, up to 1 s | 2.1 | 3.75, but a replica that the leader was feeding counted as live too early, and its queue switched the leader to relays |
+| **That, only for a replica that is in the live stream** | 2.1 | 3.75 |
+
+The share of failing seeds with random faults was not measured again.
+
+**Test.** `TestBacklogOfAGatewayDoesNotFloodSlowLinks`, which now allows 4 s instead of 7.

@@ -26,7 +26,7 @@ type State uint8
 const (
 	// Unreachable has sent nothing for SilenceTimeout.
 	Unreachable State = iota
-	// CatchingUp lags by more than MaxLiveLag, or counts toward no rule yet. A peer feeds it.
+	// CatchingUp lags by more than MaxLiveLag, or counts toward no rule yet. A peer usually feeds it.
 	CatchingUp
 	// Live may be eligible for a grant, feed a catch-up, relay frames, read hints and succeed the leader.
 	Live

@@ -17,7 +17,7 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 	lag := p.states.GetLag(now, node)
 	directive.Source = p.state.Leader
 	directive.ShouldDrain = p.states.IsReachable(now, r.Source)
-	needsSource := r.isReadReplica() || p.needsCatchUpSource(node, lag)
+	needsSource := r.isReadReplica() || p.needsCatchUpSource(now, node, lag)
 	if needsSource {
 		directive.Source = p.choosePeer(now, node, lag)
 	} else {
@@ -86,14 +86,27 @@ func (p *Progress) IsRedirected(node api.NodeID) bool { return p.replicas[node].
 //
 // The lag that ends a catch-up is half of the lag that starts one, so the round trip that a change of source costs
 // cannot undo it. The leader sends whatever backlog is left then, so a replica stays with its peer while its lag falls.
-func (p *Progress) needsCatchUpSource(node api.NodeID, lag time.Duration) bool {
+func (p *Progress) needsCatchUpSource(now host.Time, node api.NodeID, lag time.Duration) bool {
 	r := &p.replicas[node]
 	lacksEntries := r.Received != p.log.Last.Index
 	// The tail can outlast a trim, but Sender omits trimmed entries. A leader that appends nothing measures no lag.
 	canStream := p.log.tail.startsAtOrBefore(r.Received+1) && p.retainsNextEntry(p.state.Leader, node)
-	isBehind := lacksEntries && (p.states.GetState(node) != replicastate.Live || !canStream)
+	isBehind := lacksEntries && (!p.followsCohort(now, node, lag) || !canStream)
 	isConverging := r.isRedirected && (2*lag > replicastate.MaxLiveLag || lag < r.previousLag)
 	return r.Rebuilding || isBehind || isConverging
+}
+
+// followsCohort reports whether node is live, or would be without the lag that most replicas have. That lag is a queue
+// on the way from the leader. A feed from a peer would not shorten it, but take the links that the relays need to drain
+// it, so that further replicas fall behind. See journal/bugs/f252-slow-recovery-from-a-backlog.md.
+func (p *Progress) followsCohort(now host.Time, node api.NodeID, lag time.Duration) bool {
+	state := p.states.GetState(node)
+	if state != replicastate.CatchingUp || lag <= replicastate.MaxLiveLag || p.replicas[node].isCatchingUp {
+		return state == replicastate.Live
+	}
+	// A higher median is no queue: most replicas have been absent, and the others can feed them.
+	queueDelay := min(p.states.GetMedianLag(now, p.state.Leader), replicastate.MaxLiveLag)
+	return lag-queueDelay <= replicastate.MaxLiveLag
 }
 
 // chooseCatchUpSource returns the node from which node should fetch its backlog. That is the leader only if no peer

@@ -87,23 +87,16 @@ func TestOnlyLivePeerDoesNotFeedAllOtherReplicas(t *testing.T) {
 	})
 }
 
-// findDivergenceAfterBacklog pauses the gateway's node for 3 s, and examines the last second of recoveryTime.
-func findDivergenceAfterBacklog(t *testing.T, recoveryTime time.Duration) string {
-	s := startLoadScenario(t, newLoadConfig(threeByThree), "a2", "strict", "group_strict", "async", "all")
-	s.limitLinks(s.listMembers((*node).isDataNode), 2.5)
-	s.requireConvergence()
-	s.pauseNodes("a2", 3*time.Second)
-	s.runFor(3*time.Second + recoveryTime)
-	return s.findDivergence(s.calls[len(s.calls)-int(time.Second/loadInterval):])
-}
-
+// The links have 1.5 times the write rate to spare, so 3 s of writes drain in little more than 2 s.
 // See journal/bugs/f252-slow-recovery-from-a-backlog.md.
 func TestBacklogOfAGatewayDoesNotFloodSlowLinks(t *testing.T) {
-	forEachSeed(t, func(t *testing.T) { require.Empty(t, findDivergenceAfterBacklog(t, 7*time.Second)) })
-}
-
-// This expected failure asserts the remainder in that file.
-// Correct: the links have 1.5 times the write rate to spare, so 3 s of writes drain in little more than 2 s.
-func TestKnownBugF252BacklogOfAGatewayDrainsSlowly(t *testing.T) {
-	require.NotEmpty(t, findDivergenceAfterBacklog(t, 4*time.Second))
+	forEachSeed(t, func(t *testing.T) {
+		s := startLoadScenario(t, newLoadConfig(threeByThree), "a2", "strict", "group_strict", "async", "all")
+		s.limitLinks(s.listMembers((*node).isDataNode), 2.5)
+		s.requireConvergence()
+		const pauseDuration, recoveryTime = 3 * time.Second, 4 * time.Second
+		s.pauseNodes("a2", pauseDuration)
+		s.runFor(pauseDuration + recoveryTime)
+		require.Empty(t, s.findDivergence(s.calls[len(s.calls)-int(time.Second/loadInterval):]))
+	})
 }
