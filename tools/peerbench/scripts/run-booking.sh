@@ -3,7 +3,7 @@
 # The generator is the quorate in PATH, so one generator can measure several versions. The last case also runs the
 # checks that scan all data. RATE (default 90000) is the rate of the cases without one of their own. DURATION
 # replaces each case's duration. BENCH_OPTIONS adds arguments to quorate bench, and SERVER_OPTIONS to quorate dev:
-# with "--routers 6" the clients connect through routers.
+# with "--routers 6" the clients connect through routers. run-faults.sh has the faults of a replica.
 set -euo pipefail
 (($# >= 3)) || { echo "usage: $0 WORK_DIRECTORY INSTALL_PREFIX CASE..." >&2; exit 2; }
 work_directory=$1 install_prefix=$2
@@ -11,12 +11,10 @@ shift 2
 script_directory=$(dirname "$0")
 [[ ! -e $work_directory ]] || { echo "WORK_DIRECTORY $work_directory already exists" >&2; exit 1; }
 
-# Link faults need the proxy. The short retention bounds the disk space of nine logs.
-proxy_flag=--no-proxy
-[[ ! " $* " =~ \ (delay|bandwidth|flapping)\  ]] || proxy_flag=
+# The short retention bounds the disk space of nine logs.
 retention_flag="--set log_retention=256MiB"
 [[ ${SERVER_OPTIONS:-} != *log_retention* ]] || retention_flag=
-export SERVER_OPTIONS="$proxy_flag $retention_flag ${SERVER_OPTIONS:-}"
+export SERVER_OPTIONS="--no-proxy $retention_flag ${SERVER_OPTIONS:-}"
 
 # set_case_flags CASE: sets the array flags and connection_count.
 set_case_flags() {
@@ -29,10 +27,6 @@ set_case_flags() {
   group-strict) flags+=(--scope group_strict) ;;
   peak) connection_count=9000 flags=(--processes 8 --pipeline 1 --duration "${DURATION:-10s}") ;;
   hot-key) connection_count=9000 flags=(--processes 8 --pipeline 1 --duration "${DURATION:-10s}" --hot-key-share 0.5) ;;
-  kill | pause) flags=("${fault_flags[@]}" "$1 replica@3s+4s") ;;
-  delay | slow-disk) flags=("${fault_flags[@]}" "$1 replica 50ms@3s+4s") ;;
-  bandwidth) flags=("${fault_flags[@]}" "bandwidth replica 10MB@3s+4s") ;;
-  flapping) flags=("${fault_flags[@]}" "delay replica 50ms@2s+1s/3s") ;;
   kill-leader | pause-leader) flags=("${fault_flags[@]}" "${1%-leader} leader@3s+5s") ;;
   kill-router | pause-router) flags=("${fault_flags[@]}" "${1%-router} router@3s+4s") ;;
   kill-group) flags=("${fault_flags[@]}" "kill $(list_leader_group)@3s+5s") ;;
