@@ -103,9 +103,9 @@ The parameters were chosen on these traces, so this is no independent evaluation
 | A random node stalls every 30 s | 99.2; 8 | 99.2; 8 | 91.9; 8 | 99.1; 8 |
 | Every 10 s | 97.8; 26 | 97.6; 24 | 30.3; 9 | 95.6; 24 |
 | Every 5 s | 95.7; 33 | 95.3; 33 | 9.5; 7 | 81.3; 28 |
-| Every 2 s | 90.8; 62 | 89.9; 62 | 0.7; 3 | **29.3; 38** |
+| Every 2 s | 90.8; 62 | 89.9; 62 | 0.7; 3 | **30.3; 38** |
 | Every second | 81.8; 84 | 80.2; 84 | 0.3; 3 | 0.4; 2 |
-| Every 10 s, half of them on one node | 97.8; 26 | 92.0; 24 | 30.3; 9 | 96.2; 24 |
+| Every 10 s, half of them on one node | 97.8; 26 | 92.0; 24 | 30.3; 9 | 96.4; 24 |
 | Every 20 s, for 150 to 600 ms | 98.2; 12 | 98.0; 14 | 56.0; 9 | 94.2; 14 |
 | One node, 300 ms in every 2 s | 86.2; 61 | 3.9; 3 | 3.1; 3 | 4.5; 5 |
 | Three of four replicas in turn, 450 ms in every 6 s | 92.8; 21 | 92.3; 21 | 2.5; 3 | 10.1; 13, then none |

@@ -66,7 +66,7 @@ type stepState struct {
 	cause    api.NodeID
 	replicas [api.MaxMembers]lateness
 	stalls   stallHistory
-	// sharedBudget counts the time in which the step waits for any stalled replica.
+	// sharedBudget counts the time in which the step waits for a stalled replica that has no fault of its own.
 	sharedBudget stallBudget
 	// fallbackTimelyAt is when a later step was last expected to be met within this one's timeout.
 	fallbackTimelyAt host.Time
@@ -164,17 +164,22 @@ func (s *stepState) updateHolds(
 	now host.Time, elapsed time.Duration, definition *scope.Step, stalled, faulty api.NodeSet,
 ) (held api.NodeSet) {
 	nodes, minStall := definition.Rule.GetNodes(), definition.Timeout+minStallExcess
+	var totalNoise time.Duration
+	for node := range nodes.All() {
+		record := &s.replicas[node]
+		if record.budget.update(replicaLimit, elapsed, minStall, stalled.Contains(node)) {
+			faulty = faulty.With(node)
+		}
+		record.reduceNoise(elapsed)
+		totalNoise += record.noise
+	}
+	// A failed replica would exhaust the shared allowance, and make each stall of another replica a fault.
+	stalled &^= faulty
 	if s.sharedBudget.update(sharedLimit, elapsed, minStall, !definition.Rule.IsMetBy(nodes&^stalled)) {
 		faulty |= stalled
 	}
-	var totalNoise time.Duration
 	for node := range nodes.All() {
-		s.replicas[node].reduceNoise(elapsed)
-		totalNoise += s.replicas[node].noise
-	}
-	for node := range nodes.All() {
-		record := &s.replicas[node]
-		isFaulty := record.budget.update(replicaLimit, elapsed, minStall, stalled.Contains(node)) || faulty.Contains(node)
+		record, isFaulty := &s.replicas[node], faulty.Contains(node)
 		isQuiet := totalNoise-record.noise <= noiseMemory*maxNoisePercent/100
 		if isFaulty && isQuiet {
 			record.hold.recordFault(now, !definition.Rule.IsMetBy(nodes&^s.held))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/transitions"
 	"github.com/tervola/quorate/internal/engine/replicastate"
 )
@@ -99,6 +100,20 @@ func TestRecordedNoisyMachinesCostUnderTwoPoints(t *testing.T) {
 	predictive := repeated.replay(t, PolicyPredictive).selectSpan(start, time.Hour)
 	t.Logf("timeout: %v; predictive: %v", timeoutOnly, predictive)
 	assert.InDelta(t, timeoutOnly.getStrictPercent(), predictive.getStrictPercent(), 2)
+}
+
+func TestFailedReplicaDoesNotSpendTheAllowanceOfTheOthers(t *testing.T) {
+	tr := newHealthyTrace(t, strictText)
+	failure := tr.pauseNodes(1<<faultyNode, 15*time.Second)
+	for range 3 {
+		tr.advanceTime(4800*ms, failure)
+		stall := tr.pauseNodes(1<<1, 150*ms)
+		tr.advanceTime(200*ms, func(node api.NodeID, elapsed time.Duration) time.Duration {
+			return max(failure(node, elapsed), stall(node, elapsed))
+		})
+	}
+	tr.advanceTime(2*firstHold, setFaultyLatency(0))
+	assert.Zero(t, tr.state.Step)
 }
 
 // Each replica earns its own hold within three of its stalls. See journal/bugs/f170-several-replicas-flap.md.
