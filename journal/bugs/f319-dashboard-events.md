@@ -13,4 +13,6 @@
 | A degrade could state a predicted wait below its timeout | The text says that the replica was late, and that the figures are the present ones | `TestDegradeEventDoesNotContradictItsFigures` |
 | The list stopped at 200 rows, recoveries were red, and charts needed a mouse | A count and a button, the field `recovery`, and keys | `tests/web` |
 
+A first version listed every read replica as down, which a screenshot showed. A read replica answers no heartbeat, so only the list of nodes shows its state.
+
 The members that fail together with the majority get no event from a leader, since none has a lease. Each data node lists its own crash when it starts again.

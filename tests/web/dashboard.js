@@ -273,7 +273,7 @@ try {
   await waitForText("#events", `${node.name} has started again`);
   await page.reload();
   for (const event of ["has crashed", "reaches no majority"]) await waitForText("#events", `${node.name} ${event}`);
-  await waitForText("#events tr", /to .*outage\s*No write could commit for [\d.m]+s: .*there was no leader/);
+  await waitForText("#events tr", /to .*outage\s*No write could commit for [\d.m]+s: .*an election/);
   await page.locator("#events tr").filter({ hasText: `${node.name} has started again` }).locator(".good").first().waitFor();
   await saveScreenshot("Restarted");
   assert.deepEqual(defects, []);

@@ -107,6 +107,10 @@ func (m *Monitor) describeChange(now host.Time, state *ScopeState, next decision
 			event.Detail += fmt.Sprintf("; a repeated fault, so the restore waits for at least %v",
 				(hold.endsAt - now).Round(time.Second))
 		}
+		if event.ToStep >= event.FromStep && wait <= skipped.Timeout {
+			// The event is reported after its cause, or the scope is held, so the figures alone would deny the degrade.
+			event.Detail = "it was late, and has not been in time for long enough; now the " + event.Detail
+		}
 	}
 	return event
 }

@@ -35,6 +35,9 @@ func (w *MemberWatch) ObserveView(store *Store, now host.Time, view *metadata.Vi
 	w.observedAt = now
 	lastReports := store.findMemberReports()
 	for _, member := range view.State.Members {
+		if member.Role == metadata.RoleReadReplica {
+			continue // It answers no heartbeat.
+		}
 		last := lastReports[member.Name]
 		isListedAsSilent := last != nil && strings.HasPrefix(last.Key, silentKeyPrefix)
 		addEvent := func(keyPrefix, text string, age time.Duration) {

@@ -38,7 +38,7 @@ func (r *outageReport) getID() string { return fmt.Sprint("outage ", r.Epoch, " 
 
 func (r *outageReport) listCauses() (causes []string) {
 	if r.IsFailover {
-		causes = append(causes, fmt.Sprintf("there was no leader until %s began epoch %d", r.Leader, r.Epoch))
+		causes = append(causes, fmt.Sprintf("an election, after which %s began epoch %d", r.Leader, r.Epoch))
 	}
 	if r.Cause != "" {
 		causes = append(causes, r.Cause)
@@ -55,7 +55,7 @@ func (s *Store) SetSilence(nodeName string, lastFrameMillis int64) {
 	defer s.mutex.Unlock()
 	s.silence = api.ClusterEvent{
 		ID: "silence", UnixMillis: lastFrameMillis, Kind: api.EventOutage, IsOngoing: true,
-		Message: "No write has reached " + nodeName + " since this time, and no leader answers it. Other nodes may have one",
+		Message: nodeName + " has had no write and no reply from a leader since this time. Other nodes may be working",
 	}
 }
 

@@ -67,6 +67,7 @@ func TestPausedLeaderResignsAtItsLastPass(t *testing.T) {
 func TestSilentMemberIsListedOnceAcrossLeaders(t *testing.T) {
 	now := testTime
 	store, state := newTestStore(&now), newLeaderState(t, 1)
+	state.Members = append(state.Members, metadata.Member{ID: 2, Name: "dr1", Role: metadata.RoleReadReplica})
 	var watch MemberWatch
 	observeUntil := func(end time.Duration, isAnswering bool) {
 		for now.Sub(testTime) < end {
