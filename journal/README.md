@@ -147,6 +147,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Long operations](long-operations.md) | The p99 during each, the pace of a mass expiry, and the row filter after a restart |
 | [A router's CPU time](router-cpu.md) | The sockets' roofline, why io_uring gains nothing, and the cache misses that remain |
 | [The gateway's windows](gateway-windows.md) | Each limit switched off in turn, why the credits cannot replace them, and why the p99 is two round trips |
+| [A router's threads](router-threads.md) | Why one thread is cheaper and faster than twelve, and how a router stays on one while it keeps up |
 | [A router's cache misses](router-cache-misses.md) | Prefetching cold connections and the objects of TLS, huge pages, and what a write costs with TLS |
 | [CPU per write](cpu-per-write.md) | Fewer frames and applies under load, and a router without garbage; what gained nothing |
 | [A hash index in the write buffer](store-hash-buffer.md) | Half the CPU per write; why huge pages lost, and what remains |

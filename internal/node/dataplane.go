@@ -117,7 +117,7 @@ func (d *dataPlane) newFrontend() *frontend.Node {
 	budget := n.options.Memory
 	return frontend.NewNode(frontend.Config{
 		Service: service.Config{
-			Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun,
+			Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RunAfterPass: loop.RunAfterPass,
 			InputBudgetBytes: budget.ScaleQueue(service.DefaultInputBudgetBytes),
 			// Unsent replies may reach twice their budget.
 			OutputBudgetBytes: budget.ScaleQueue(2*service.DefaultOutputBudgetBytes) / 2,

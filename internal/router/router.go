@@ -126,7 +126,8 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 	r.loop, r.metrics = loop, newMetrics(r)
 	r.pool, r.catalog, r.forwarder = r.newPool(), newCatalog(r), newForwarder(r)
 	r.service = service.New(service.Config{
-		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RequireAuth: options.RequireAuth, Audit: options.Audit,
+		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RunAfterPass: loop.RunAfterPass,
+		RequireAuth: options.RequireAuth, Audit: options.Audit,
 		MaxCallBytes: callBudgetBytes, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,
 	}, &backend{r.forwarder, newFeed(r), r})
 	r.server = respserver.New(r.service, respserver.Config{

@@ -18,7 +18,7 @@ const (
 	maxPolledReadBytes, polledReadInterval = 16 << 10, 10 * time.Millisecond
 	// pollerReentryReads keeps a connection with mixed reads from entering and leaving each time.
 	pollerReentryReads = 8
-	// workerShare is the number of connections that one goroutine reads in a round.
+	// workerShare is the number of connections that one goroutine reads in a round of more than maxSerialCount.
 	workerShare = 32
 	// roundShare is the number of connections of one service.TrafficClass in a round, for each core.
 	roundShare = 128
@@ -225,6 +225,9 @@ func (p *poller) startRound() []*connection {
 // startWorkers returns the caller's share of readable.
 func (p *poller) startWorkers(readable []*connection) []*connection {
 	p.workerCount.Store(1)
+	if len(readable) <= maxSerialCount {
+		return readable
+	}
 	for ; len(readable) > workerShare; readable = readable[workerShare:] {
 		p.workerCount.Add(1)
 		share := readable[:workerShare]

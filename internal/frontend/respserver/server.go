@@ -74,7 +74,7 @@ func (s *Server) FlushReplies() {
 		s.pollerPaused = false
 		s.poller.resumeWorker(s.service.GetBackend().GetNextBatchTime())
 	}
-	s.flushList.flushAll(&s.goroutines)
+	s.flushList.flushAll(s.service, &s.goroutines)
 }
 
 // CountConnections returns the number of open connections.

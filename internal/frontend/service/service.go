@@ -37,6 +37,8 @@ type Config struct {
 	Post func(func())
 	// PostAndRun is a Post that may use the calling goroutine, which holds no lock. The default is Post.
 	PostAndRun func(func())
+	// RunAfterPass is eventloop.Loop.RunAfterPass. The default runs the function at once.
+	RunAfterPass func(func())
 	// MaxCallBytes is overload.Controller.MaxBytes.
 	MaxCallBytes int
 	// InputBudgetBytes and OutputBudgetBytes replace their defaults, unless they are 0.
@@ -110,6 +112,9 @@ func New(config Config, backend Backend) *Service {
 	}
 	if config.PostAndRun == nil {
 		config.PostAndRun = config.Post
+	}
+	if config.RunAfterPass == nil {
+		config.RunAfterPass = func(task func()) { task() }
 	}
 	s := &Service{
 		InputPool:        fairshare.Pool{Limit: cmp.Or(config.InputBudgetBytes, DefaultInputBudgetBytes), MinAge: minInputAge},
@@ -202,3 +207,6 @@ func (s *Service) Post(call func()) { s.config.Post(call) }
 
 // PostAndRun calls Config.PostAndRun.
 func (s *Service) PostAndRun(call func()) { s.config.PostAndRun(call) }
+
+// RunAfterPass runs on the loop, and calls Config.RunAfterPass.
+func (s *Service) RunAfterPass(task func()) { s.config.RunAfterPass(task) }

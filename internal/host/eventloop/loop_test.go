@@ -145,6 +145,38 @@ func TestTaskDoesNotWaitForThePassOfItsWorker(t *testing.T) {
 	<-finished
 }
 
+func TestTaskAfterABorrowedPassDelaysNoOtherPass(t *testing.T) {
+	loop := newTestLoop(t, Config{})
+	loop.Start(&testMachine{})
+	waitUntilIdle(t, loop)
+	var steps []string
+	loop.PostAndRun(func() {
+		loop.RunAfterPass(func() {
+			loop.PostAndRun(func() { steps = append(steps, "next pass") })
+			steps = append(steps, "end of the task")
+		})
+		steps = append(steps, "first pass")
+	})
+	require.Equal(t, []string{"first pass", "next pass", "end of the task"}, steps)
+}
+
+func TestEveryOwnerRunsEachTaskOnce(t *testing.T) {
+	const callerCount, roundCount = 4, 500
+	loop := newTestLoop(t, Config{})
+	loop.Start(&testMachine{})
+	var tasks sync.WaitGroup // A second run of a task would panic.
+	tasks.Add(callerCount * roundCount)
+	for index := range callerCount {
+		post := []func(func()){loop.Post, loop.PostAndRun}[index%2]
+		go func() {
+			for range roundCount {
+				post(func() { loop.RunAfterPass(tasks.Done) })
+			}
+		}()
+	}
+	tasks.Wait()
+}
+
 func TestCloseWaitsForABorrowedGoroutine(t *testing.T) {
 	loop, entered := newTestLoop(t, Config{}), make(chan struct{})
 	loop.Start(&testMachine{})

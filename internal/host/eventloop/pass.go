@@ -40,12 +40,15 @@ type ownerState struct {
 	isDue bool
 	// directSendCount is how many more messages Send writes itself.
 	directSendCount int
+	// deferred holds the tasks of RunAfterPass.
+	deferred []func()
 }
 
 // runOwnGoroutine is the owner at first, and after each wakeup.
 func (l *Loop) runOwnGoroutine() {
 	for !l.isStopped.Load() {
 		l.runPass()
+		runTasks(l.takeDeferred(nil))
 		if l.releaseIfIdle() {
 			<-l.wakeup
 		}
@@ -67,16 +70,36 @@ func (l *Loop) RunPending() {
 	if !l.acquireForPending() {
 		return
 	}
-	start := l.Now()
+	start, tasks := l.Now(), make([]func(), 0, 4)
 	for {
 		end := l.runPass()
+		tasks = l.takeDeferred(tasks)
 		if l.releaseIfIdle() {
-			return
+			break
 		}
 		if end-start >= maxBorrowedTime || l.isStopped.Load() {
 			l.wakeup <- struct{}{}
-			return
+			break
 		}
+	}
+	runTasks(tasks)
+}
+
+// RunAfterPass has the owner run task after this pass. A borrowed goroutine releases the loop first, so task costs no wakeup
+// and delays no other pass. Only the machine may call it, and task must not use the machine's state.
+func (l *Loop) RunAfterPass(task func()) { l.owner.deferred = append(l.owner.deferred, task) }
+
+// takeDeferred moves the deferred tasks to the end of tasks.
+func (l *Loop) takeDeferred(tasks []func()) []func() {
+	tasks = append(tasks, l.owner.deferred...)
+	clear(l.owner.deferred)
+	l.owner.deferred = l.owner.deferred[:0]
+	return tasks
+}
+
+func runTasks(tasks []func()) {
+	for _, task := range tasks {
+		task()
 	}
 }
 

@@ -80,7 +80,7 @@ func Start(t testing.TB, config Config) *Node {
 	require.NoError(t, err)
 	node.Node = frontend.NewNode(frontend.Config{
 		Service: service.Config{
-			Host: node.Loop, Post: node.Loop.Post, PostAndRun: node.Loop.PostAndRun,
+			Host: node.Loop, Post: node.Loop.Post, PostAndRun: node.Loop.PostAndRun, RunAfterPass: node.Loop.RunAfterPass,
 			Propose: config.Propose, InputBudgetBytes: config.InputBudgetBytes,
 		},
 		Backend: nodebackend.Config{MaxInputAge: config.MaxInputAge, Store: config.Store},
