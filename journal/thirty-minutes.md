@@ -38,3 +38,8 @@ No run without the database shows how much of the rest is steal.
 
 **To try next:** no hints for any source of a transfer; a second replica for a late hint; the version beside the key, which halves a cold read;
 and more threads, which cut one store's cold-read p99 threefold.
+
+## With the value log
+
+**Question for separate machines.** Does the value log, with every default except the two retentions, serve 30 minutes at 90,000 writes/s on ten times the memory, through a wiped replica and a handover, with no refusal?
+One machine cannot say, because nine nodes write more than its disk takes.
