@@ -188,7 +188,10 @@ try {
   runCommand("switchover", "a1");
   await page.goto(origin);
   await waitForText("#groups tr", /a1\s*leader/);
-  await writeUntilShown("all", "#rate-chart", /ALL CLUSTER[1-9]/);
+  await checkReplicasIndexesAndKeys();
+  await checkLongEventList();
+  // The newest sample must follow those checks' writes, or a later step would take them for its own.
+  await writeUntilShown("all", "#rate-chart", /ALL CLUSTER[1-9].*MAJORITY CLUSTER0(?![.\d])/);
   await writeUntilShown("all", "#tables", /events[1-9][\d.]*100%[\d.]+ ms/);
   // On a busy machine the monitor may keep the 20 ms scopes degraded, although every node is streaming.
   // So the flag is set both ways, and the badge must follow it.
@@ -197,9 +200,6 @@ try {
     await waitForHealth(isDegraded ? "Degraded" : "Healthy");
     await page.unrouteAll({ behavior: "wait" });
   }
-
-  await checkReplicasIndexesAndKeys();
-  await checkLongEventList();
 
   killNodes("c3");
   await waitForText("#groups tr", /c3\s*unreachable/);
