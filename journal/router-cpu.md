@@ -2,7 +2,7 @@
 
 ## Problem
 
-A router takes 60 to 70 µs for each write of the main job, whose connections have one request in flight each. The system's target of 115 µs leaves it about 40. **That is missed.**
+A router takes 60 to 70 µs for each write of the main job, whose connections have one request in flight each. The system's target of 115 µs leaves it about 40. **That is missed.** Later entries overlap [the cache misses](router-cache-misses.md) and use [fewer threads](router-threads.md).
 
 ## The roofline
 

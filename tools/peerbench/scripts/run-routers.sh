@@ -12,7 +12,8 @@ shift 2
 rate=${RATE:-90000} duration=${DURATION_SECONDS:-10} key_count=${KEY_COUNT:-300000} base_port=${BASE_PORT:-25000}
 node_names=(a1 a2 a3 b1 b2 b3 c1 c2 c3 w1) node_pids=() router_pids=() router_flags=()
 export QUORATE_ADDR=127.0.0.1:$base_port,127.0.0.1:$((base_port + 3)),127.0.0.1:$((base_port + 6))
-# This is the limit that quorate dev gives each process.
+# quorate dev gives each process the same settings.
+runtime_settings=schedtrace=2147483647
 thread_limit=$(($(nproc) * 4 / 10 > 4 ? $(nproc) * 4 / 10 : 4))
 
 write_configuration() {
@@ -37,8 +38,8 @@ start_cluster() {
     router_flags=(--certificate "$work_directory/router.crt" --key "$work_directory/router.key")
   fi
   for name in "${node_names[@]}"; do
-    GOMAXPROCS=$thread_limit quorate serve --config "$configuration" --node "$name" --data-dir "$work_directory/$name" \
-      --set log_retention=256MiB >"$work_directory/$name.log" 2>&1 &
+    GOMAXPROCS=$thread_limit GODEBUG=$runtime_settings quorate serve --config "$configuration" --node "$name" \
+      --data-dir "$work_directory/$name" --set log_retention=256MiB >"$work_directory/$name.log" 2>&1 &
     node_pids+=($!)
   done
   quorate init --config "$configuration" >/dev/null
@@ -62,7 +63,9 @@ sum_cpu_ticks() { for pid in "$@"; do cat "/proc/$pid/stat"; done | awk '{ sum +
 run_workload() {
   local gateway_flags=() start_time=$((EPOCHSECONDS + ${CONNECT_SECONDS:-15})) bench_pid ticks microseconds
   for index in $(seq "${ROUTER_COUNT:-6}"); do
-    env GOMAXPROCS=$thread_limit $1 router --listen "127.0.0.1:$((base_port + 200 + index))" "${router_flags[@]}" 2>"$work_directory/r$index.log" &
+    : >"$work_directory/r$index.log" # The previous router has left its line there.
+    env GOMAXPROCS=$thread_limit GODEBUG=$runtime_settings $1 router --listen "127.0.0.1:$((base_port + 200 + index))" \
+      "${router_flags[@]}" 2>"$work_directory/r$index.log" &
     router_pids+=($!) gateway_flags+=(--gateway "127.0.0.1:$((base_port + 200 + index))")
   done
   until [[ -z $(grep -L msg=serving "$work_directory"/r*.log) ]] || ((EPOCHSECONDS >= start_time)); do sleep 0.1; done
@@ -76,7 +79,8 @@ run_workload() {
   sleep "$duration"
   ticks=$(($(sum_cpu_ticks "${router_pids[@]}") - ticks))
   microseconds=$(jq -n "$ticks * 1e7 / $(getconf CLK_TCK) / $duration / $rate | round / 10")
-  wait "$bench_pid" $! || exit_status=1
+  wait $! || exit_status=1
+  wait "$bench_pid" || exit_status=1
   jq -r --arg name "$mode $1 routers=${microseconds}us" -f "$(dirname "$0")/format-result.jq" "$work_directory/result.json"
   stop_processes "${router_pids[@]}"
   router_pids=()
