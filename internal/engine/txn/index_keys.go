@@ -14,7 +14,7 @@ import (
 // apart by their prefixes, move to a tree. See journal/documents-speed.md.
 
 const (
-	// A query scans up to maxScannedKeyCount prefixes, in about 5 µs, and reads the keys of up to maxCandidateCount.
+	// A query scans up to maxScannedKeyCount prefixes, in about 3 µs, and reads the keys of up to maxCandidateCount.
 	maxScannedKeyCount, maxCandidateCount = 4096, 64
 	// maxUnsortedKeyCount bounds the keys that one query sorts, to about 10 ms, unless one transaction has more.
 	maxUnsortedKeyCount = 32 << 10
@@ -28,6 +28,8 @@ type keysOfIndex struct {
 	sorted      sortedKeys
 	sortedIndex uint64
 	unsorted    []unsortedKey
+	// leadingWords has the first word of each prefix in unsorted, so that a scan of it reads a quarter of the memory.
+	leadingWords []uint64
 }
 
 // unsortedKey belongs to the entry at logIndex.
@@ -65,7 +67,9 @@ func (k indexKeys) addWrite(pending *pendingWrite) {
 			keys.sortEntry()
 		}
 		for i := range writes {
-			keys.unsorted = append(keys.unsorted, unsortedKey{newKeyPrefix(writes[i].Key), pending.Index, &writes[i]})
+			prefix := newKeyPrefix(writes[i].Key)
+			keys.unsorted = append(keys.unsorted, unsortedKey{prefix, pending.Index, &writes[i]})
+			keys.leadingWords = append(keys.leadingWords, prefix[0])
 		}
 	}
 }
@@ -86,7 +90,7 @@ func (k indexKeys) removeWrite(pending *pendingWrite) {
 
 func (k *keysOfIndex) removeUnsorted(count int) {
 	clear(k.unsorted[:count])
-	k.unsorted = k.unsorted[count:]
+	k.unsorted, k.leadingWords = k.unsorted[count:], k.leadingWords[count:]
 }
 
 // sortEntry sorts the keys of the oldest unsorted entry.
@@ -108,10 +112,15 @@ func (k *keysOfIndex) appendCandidates(candidates []*logentry.Write, selector *k
 	if len(selector.end) == 0 {
 		end = keyPrefix{math.MaxUint64, math.MaxUint64}
 	}
-	for i := 0; i < len(k.unsorted) && len(candidates) <= maxCandidateCount; i++ {
-		// One comparison, whose result is predictable, rejects most keys.
-		if key := &k.unsorted[i]; key.prefix[0]-start[0] <= end[0]-start[0] && !key.prefix.isLess(start) && !end.isLess(key.prefix) {
-			candidates = append(candidates, key.write)
+	firstWord, wordSpan := start[0], end[0]-start[0]
+	for i, word := range k.leadingWords {
+		if word-firstWord > wordSpan { // One comparison, whose result is predictable, rejects most keys.
+			continue
+		}
+		if key := &k.unsorted[i]; !key.prefix.isLess(start) && !end.isLess(key.prefix) {
+			if candidates = append(candidates, key.write); len(candidates) > maxCandidateCount {
+				break
+			}
 		}
 	}
 	if len(candidates) <= maxCandidateCount {

@@ -15,6 +15,8 @@ import (
 const (
 	runGrowthFactor   = 3
 	maxRunRecordCount = 128 << 10
+	// A scan's state is seldom more than earlierOrderCount batches older than that of a concurrent one.
+	earlierOrderCount = 32
 )
 
 // sortedRange is the run of the records of a section from the end of the previous sortedRange up to endOffset.
@@ -66,16 +68,26 @@ type orderCache struct {
 	order sectionOrder
 	// sealedCount is 0 or the end of a run. Only mergeRuns replaces the runs up to there.
 	sealedCount int
+	// earlier holds the last values of order, the oldest first. A scan whose state ends within the last run of order would
+	// otherwise sort that whole run again, which takes up to 30 ms.
+	earlier []sectionOrder
+}
+
+// extendCached requires mutex.
+func (c *orderCache) extendCached(source *arena, records []record, keptCount int) {
+	if c.order.getRecordCount() < len(records) {
+		c.earlier = append(slices.Delete(c.earlier, 0, max(len(c.earlier)+1-earlierOrderCount, 0)), c.order)
+		c.order = c.order.extendOrder(source, records, keptCount)
+	}
 }
 
 // getOrder returns an order of records, which are the first records of the section.
 func (c *orderCache) getOrder(source *arena, records []record) sectionOrder {
 	c.mutex.Lock()
+	c.extendCached(source, records, c.sealedCount)
 	order := c.order
-	if order.getRecordCount() <= len(records) {
-		defer c.mutex.Unlock()
-		c.order = order.extendOrder(source, records, c.sealedCount)
-		return c.order
+	for i := len(c.earlier) - 1; i >= 0 && order.getRecordCount() > len(records); i-- {
+		order = c.earlier[i]
 	}
 	c.mutex.Unlock()
 	return order.truncateOrder(len(records)).extendOrder(source, records, len(records))
@@ -87,7 +99,7 @@ func (c *orderCache) mergeRuns(source *arena, getRecords func() []record) {
 	c.mutex.Lock()
 	records := getRecords()
 	sealed := c.order.truncateOrder(c.sealedCount)
-	c.order = c.order.extendOrder(source, records, len(records))
+	c.extendCached(source, records, len(records))
 	c.sealedCount = len(records)
 	replacedCount := len(c.order)
 	c.mutex.Unlock()

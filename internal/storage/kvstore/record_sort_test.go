@@ -134,3 +134,19 @@ func TestScansDuringMergesSeeEveryCommittedKey(t *testing.T) {
 		require.Equal(t, count, sortedCount)
 	}
 }
+
+func TestScanOfARecentStateReusesItsRuns(t *testing.T) {
+	tested := newGeneration(nil, nil)
+	defer tested.releaseReference()
+	addKeys := func(firstNumber int) bufferState {
+		for number := range 1000 {
+			tested.addRecord(encodeTableKey(prefixRow, 1, fmt.Append(nil, firstNumber+number)), nil, nil, false)
+		}
+		tested.commitBatch()
+		return (&bufferView{tested}).getState()
+	}
+	keys, earlier := newTableSpan(prefixRow, 1), addKeys(0)
+	expected := earlier.listRuns(keys)
+	require.Len(t, addKeys(1000).listRuns(keys), 1, "expected one run of both batches")
+	require.Same(t, &expected[0].records[0], &earlier.listRuns(keys)[0].records[0])
+}
