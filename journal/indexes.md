@@ -55,7 +55,7 @@ Real nodes with three indexes took 27,500 patches/s, 11,700 on one row, and 12,9
 | Option | Assessment |
 |---|---|
 | Wait until the store has applied the read index, then read a Pebble snapshot | Not built. Every query would wait for the slowest pending commit, and pay for a snapshot |
-| **A range of the index and one batch of rows, corrected by the overlay** | Chosen for the leader. It is the path of `RANGE` and `GET`. The overlay keeps the keys of indexes in a B-tree, because a range otherwise scans every pending write |
+| **A range of the index and one batch of rows, corrected by the overlay** | Chosen for the leader. It is the path of `RANGE` and `GET`. The overlay keeps the keys of indexes in a B-tree, because a range otherwise scans every pending write. [An array has since replaced most of it](documents-speed.md) |
 
 A replica reads without a snapshot too, and declines if a row is newer than the range that named it. `COUNT` reads no rows. `SUM` and `FIELDS` run in the front end, so they cost the leader nothing beyond the rows.
 
@@ -89,7 +89,7 @@ These builds of 400,000 rows ran beside 2,000 writes/s. The machine's load chang
 | Workers at a background priority (de983bbe, removed by 0ac11c9c) | | 18,000–22,000, and 33,000 without clients | Lost. It cost most of the rate even without clients, probably because other programs shared the processors, and it does not see the queues of links and replicas |
 | **Pause for three times a batch's queueing delay** | 31–56 ms, 50–100 ms (1.3 to 1.9 times) | 44,000–150,000 | Chosen. One signal covers every shared queue |
 
-The goal of 200,000 rows/s beside 40,000 writes/s, with a p99 within 1.5 times, has not been measured on a quiet machine.
+[A later run](documents-speed.md#the-build) on a quiet machine met the goal of 200,000 rows/s beside 40,000 writes/s, with a p99 within 1.5 times.
 
 ## Checks
 

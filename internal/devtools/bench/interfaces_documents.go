@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"strconv"
 
 	"github.com/tervola/quorate/client"
 )
@@ -33,8 +35,20 @@ func (t *interfaceTimer) listDocumentCases(ctx context.Context) (cases []timingC
 			"get rows " + key + " --field /status", "",
 		})
 	}
+	for _, limit := range []int{queryRowCount, indexedRowCount} {
+		query := client.IndexQuery{Table: indexedTable, Index: "by_teu", Equal: []any{0}, Limit: limit}
+		cases = append(cases, timingCase{
+			fmt.Sprintf("QUERY, %d rows of 1 KiB", limit), []string{"QUERY", indexedTable, query.Index, "EQ", "0", "LIMIT", strconv.Itoa(limit)},
+			object{"table": indexedTable, "index": query.Index, "eq": query.Equal, "limit": limit},
+			func() error { return discardResult(t.client.Query(ctx, query)) },
+			fmt.Sprintf("query %s %s --eq 0 --limit %d", indexedTable, query.Index, limit), "",
+		})
+	}
 	return cases
 }
+
+// indexedTable has indexedRowCount documents, whose field teu is 0.
+const indexedTable, indexedRowCount = "indexed", 1000
 
 var timedDocumentSizes = []struct {
 	name, key string
@@ -48,5 +62,15 @@ func (t *interfaceTimer) prepareDocuments(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	var puts []client.Operation
+	for number := range indexedRowCount {
+		puts = append(puts, client.Put(indexedTable, formatKey("indexed", number), document{seed: uint64(number), size: meanValueSize}.appendJSON(nil)))
+	}
+	if _, err := t.client.CreateTable(ctx, client.TableSettings{Name: indexedTable}); err != nil {
+		return err
+	}
+	if _, err := t.client.Commit(ctx, client.WriteOptions{}, puts...); err != nil {
+		return err
+	}
+	return t.client.EnsureIndex(ctx, client.IndexDefinition{Table: indexedTable, Name: "by_teu", Fields: []string{"/teu"}})
 }

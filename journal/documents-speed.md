@@ -1,0 +1,93 @@
+# The speed of the documents workload
+
+## The problem
+
+`bench --workload documents` should serve 90,000 writes/s on nine nodes, with a p99 of at most 1.5 times the main job's. It served 56,200/s and refused the rest.
+
+Unless stated, figures are from one 32-core machine that ran nothing else, with nine nodes, six routers, 60,000 connections and data on tmpfs. **Each is a single run of 8 to 22 s**, soon after a preload of 1,000,000 bookings, whose compactions had not ended.
+
+## Where the time went
+
+For each write, the workload changes about 1.8 index entries, parses 0.5 documents, and returns 2 rows to queries. A profile of the leader at 58,800/s had 6.3 cores:
+
+| Part | Cores | Cause |
+|---|---|---|
+| Queries, in workers | 2.4 | 400 µs each. About 80 were binary searches in some 30 sorted runs of the write buffer, with two cache misses for each probe. Another 90 were Pebble's seek, and 130 the 20 rows |
+| The loop | 0.8, and so the limit | About 40% was the B-tree of pending index entries: 3 µs for each entry, nearly all of it cache misses on keys that another core had written |
+| Preparation | 0.85 | 25 µs for each document: decompression, validation, lookups and compression |
+
+Three guesses were wrong. Uniqueness checks did not reach Pebble, because the row filter answers them. A row was already decompressed and parsed once for all indexes. And unchanged entries were not rewritten.
+The stage `prefetch` had 31 ms because it includes a batch's wait for the loop, not because of reads. On separate machines the loop was 98% busy at 54,000/s, with idle replicas.
+
+## Changes
+
+| Step, each on top of the previous | Served of 90,000/s | Loop, µs per write | Outside the generators, µs per write |
+|---|---|---|---|
+| Before | 58,800 | about 14 | 342 |
+| The write buffer sorts each table by itself. Index entries enter a tree with inline prefixes only for a query. Batched reads and the join prefetch their cache lines | 77,700 | 9.3 | 288 |
+| A query scans an array of prefixes instead. The row filter omits non-unique indexes. The census skips them, and the main job's own gains are included | 84,500 | 9.7 | 272 |
+
+The steps were not run one by one at this size, but the profiles separate them.
+
+| Change | Its own effect |
+|---|---|
+| An order for each table | A query's range took 280 µs before and about 125 after. The background sort also skips the tables that nobody scans |
+| A tree only for a query | The tree's share of the loop fell from 40% to 25%. It stayed that high because a backlog exceeded the bound of 8,192 unsorted keys, and so prolonged itself. Lost |
+| A scan of prefixes | The tree left the profile. In a backlog the scans took a fifth of the loop instead, at 32 bytes for each key, so they now read an array of 8 |
+| Recent orders are kept | At 70,000/s the p99 was 32 ms, with 31 in `prefetch`, while the loop was not late. By the code, a scan whose state was one batch older than another's could sort a merged run of 128,000 records again. That is fixed, and has a test |
+| No map for the entries of different rows | A transaction of 80,000 entries takes the loop about 20 ms instead of 55. On four shared cores, a write to another table waited 44 to 126 ms, against 0.5 s before all of these changes |
+| No non-unique index in the row filter | A store of 4 million rows had 16.5 million keys in its filter, of which about 10 million were such entries. The effect on a full filter was not measured |
+
+A hash of the first field instead of the scan was not built: the usual first field, a status, has few values, so every query would walk a long list.
+
+## The limit, and what stands in the way
+
+| At 90,000 writes/s | Least CPU that this design needs, µs per write | How it is counted | Measured at 84,500/s |
+|---|---|---|---|
+| The main job's path | 150 | As measured for it | |
+| Index entries on nine nodes | 32 | 1.8 entries, 9 times, at 2 µs for the buffer, the sort, the flush and three rewrites | A replica takes 15 instead of about 7 |
+| Documents | 8 | 0.5 documents at 15 µs | 12 |
+| Queries | 18 | 2 rows at 2 µs to read and 4 to decompress and send, and 0.1 seeks at 60 | 21 on the leader, and 12 on the routers |
+| Total | 208, or 19 cores | | 272 |
+
+The generators take about 40 µs more. So the measured cost is 1.3 times that count, but it needs 28 of the 32 virtual cores, where the main job needs about 18. **One machine leaves too little slack for the p99**, because nine nodes compact the same entries on it.
+Separate machines do not share that cost. There the limit is the leader's loop.
+
+**Large data is limited by the leader's disk.** A customer's 20 rows lie in 20 places of the value log. With 2,000,000 bookings in 700 MiB, the leader made about 30,000 read calls a second for about 700 queries, against 5,000 on a replica.
+That run shared four overloaded cores, so only its counts mean anything. 9,000 cold queries a second would need about 200,000 reads a second from one disk. Two redesigns would remove that, and neither is built:
+linearizable queries on replicas at the leader's read index, which divides the reads by nine, or a covering index, which makes a page sequential and every patch more expensive.
+
+## Peers
+
+`tools/peerbench` ran the same mix and indexes on nine nodes of each database, under a majority with fsync, on the machine's one disk: 200,000 bookings, a closed loop, 6 s for each run. Every read and the final state were checked, and no run had an error.
+The versions were PostgreSQL 18.6 and MongoDB 8.3.7 from conda-forge.
+
+| Writes/s | Zipf keys | Uniform keys | Server CPU, µs per write |
+|---|---|---|---|
+| Quorate, with 4,096 or 8,192 in flight | 62,900, 76,000 and 76,900 | 79,200 | 210 to 289 |
+| PostgreSQL with `jsonb` | 8,100 with 64 connections | 16,700 with 256, and 15,300 with 768 | 739 to 1,125 |
+| The same with `commit_delay=500` | | 15,300 and 15,700 | 718 and 777 |
+| The same on tmpfs, without it | 18,100 with 64 | 20,400 with 128 | 586 and 636 |
+| MongoDB | 4,400 with 256 | 4,500 with 256, and 4,900 with 1,024 | 5,100 to 5,400 |
+
+With uniform keys, which suit the peers best, Quorate is 4.75 times the faster peer; its worst run is 3.8 times that peer's best. With Zipf keys it is 7.8 to 9.5 times, because PostgreSQL holds a sailing's lock until a majority has the commit.
+At the peak Quorate's median latency was 44 to 92 ms, and PostgreSQL's 15. Quorate was not run on tmpfs with this driver, and the peers got only the settings above. MongoDB was bound by the processors that its nine members shared.
+In a trial on a loaded machine, one MongoDB query returned 19 of 20 rows while a patch moved the other. Its default read concern allows that.
+
+## A query against a `GET`
+
+One Python client alternated reads of random bookings and queries of random customers, and did not parse the replies. These are medians.
+
+| Setting | `GET`, µs | `QUERY` of 20 rows, µs | Ratio |
+|---|---|---|---|
+| One node on four shared cores, 2,000 rows | 236 | 514 | 2.2 |
+| The same, 400,000 rows | 240 | 529 | 2.2 |
+
+The ratio depends on the fixed cost of a request and on the client: [earlier clients](indexes.md) parsed the 22 KB, and measured 4 to 12. Rows that are not in memory cost a disk read each.
+
+`quorate bench interfaces --cases QUERY` took 0.75, 1.12 and 0.93 ms for 20 rows through RESP, HTTP and the Go client, and 13, 17 and 12 ms for 1,000, on four shared cores.
+
+## The build
+
+An index of two fields scanned 10,000,000 bookings and those that arrived meanwhile in 37.2 s, or 270,000 rows/s, beside the main job at 40,000 writes/s. The p99 was 14.2 ms, against 12.4 just before, when the scope was mostly degraded. The build needed no change.
+It failed at its last row, which is the benchmark's marker and no JSON. An earlier run, which did not record its rate, had 21.2 against 12.8, with 2.6% of steal. The leader took 3.2 more cores, mostly to decompress and validate rows.
