@@ -35,8 +35,8 @@ milliseconds of it ahead. No single amount can be both. One window for large cal
 
 The experiment found two such paths, and both are fixed.
 
-- **The windows and the credits did interfere** ([F625](bugs/f625-turns-by-connection.md)). A large call waited for one turn of every connection of another user, and held its own user's credit meanwhile. Users now take turns.
+- **Small reads waited for turns of the large window** ([F625](bugs/f625-turns-by-connection.md)), each for one turn of every connection with large calls. They no longer do, and users take turns before their connections do.
 - **Replies were written in groups of 16 connections, whatever their size.** So decompressing and encrypting one page delayed 15 other connections. A small reply that released a large one behind it, or that met a running flush,
   stopped the whole loop. A connection with more than 16 KiB to write now gets its own goroutine. This was found by reading, and `TestLargeReplyDelaysNoOtherConnection` shows all three cases. Its gain is below the noise of the runs above.
 
-What remains: all users of a router share one TCP connection to the leader, so a small reply can wait for one large one, of at most 4 MiB. And a user's own large calls hold that user's credit.
+What remains: all users of a router share one TCP connection to the leader, so a small reply can wait for one large one, of at most 4 MiB. And a large call waits for a turn of each of its own user's connections that have large calls.

@@ -159,12 +159,17 @@ func (q *sendQueues) resumeUnblocked() {
 
 // scheduleQueue appends queue to the list that serves its first call, or removes it if it is empty.
 func (q *sendQueues) scheduleQueue(queue *bulkQueue) {
-	switch {
-	case queue.calls.Len() == 0:
+	if queue.calls.Len() == 0 {
 		delete(q.bySession, queue.session)
-	case queue.calls.Front().isBlocked():
+		return
+	}
+	// A read that was queued after a large reply may be small by now, and must not wait for the large calls' turns.
+	first := queue.calls.Front()
+	first.updateByteLimit()
+	switch {
+	case first.isBlocked():
 		q.blocked.PushBack(queue)
-	case queue.calls.Front().needsPipelineWindow():
+	case first.needsPipelineWindow():
 		q.pipelined.PushBack(queue)
 	default:
 		q.bulk.PushBack(queue)

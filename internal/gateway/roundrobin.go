@@ -4,8 +4,7 @@ import "github.com/gammazero/deque"
 
 // roundRobin orders the bulk queues that wait for a window: the users take turns, and in each user's turn the next of that
 // user's sessions is served. With turns by session alone, one user's 250 connections would keep another user's large call
-// waiting for 250 large replies. That call holds its user's credit meanwhile, and so stops the user's small calls too.
-// The zero value is empty.
+// waiting for 250 large replies. The zero value is empty.
 type roundRobin struct {
 	// users holds no empty element, and byName indexes it.
 	users  deque.Deque[*userQueues]

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,21 @@ func TestUsersShareThePipelineWindowEqually(t *testing.T) {
 	}
 	require.Positive(t, counts["heavy"])
 	require.InDelta(t, counts["heavy"], counts["light"], 1)
+}
+
+func TestSmallReadsAfterALargeReplyTakeNoTurnsOfTheLargeWindow(t *testing.T) {
+	f := newFixture(t, Config{Options: Options{LargeReadBytes: 1}})
+	f.submitRequest(new(Session), newGet("opens the stream"))
+	f.answerRequests(f.runConnected(tickInterval), nil)
+	// The session's reads are queued while it expects large replies. Then its estimate falls.
+	session := &Session{getReplyBytes: largeRequestBytes}
+	for range 10 {
+		f.submitRequest(session, newGet("small"))
+	}
+	session.getReplyBytes = 0
+	for range 20 {
+		f.submitRequest(&Session{getReplyBytes: api.MaxValueBytes}, newGet("large"))
+	}
+	expected := append([]string{"large"}, slices.Repeat([]string{"small"}, 10)...)
+	require.Equal(t, expected, getKeys(f.runConnected(2*tickInterval)))
 }
