@@ -87,7 +87,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Gateway reads](gateway-reads.md) | Gateways make the leader's cold reads when it asks; the first variant collapsed on large data |
 | [One rule for batches](batching-rule.md) | Why one batch in flight lost to four; what 200 routers need; why the windows stay |
 | [Direct replies](direct-replies.md) | A writer for each router's link, parked streams, and frames encoded outside the loop |
-| [Reads by frames](reads-by-frames.md) | A confirmed frame replaces the query for a read's epoch |
+| [Reads by frames](reads-by-frames.md) | A received frame replaces the query for a read's epoch, and a query asks only the fastest members |
 | [The sequencer's cache misses](sequencer-cache-misses.md) | A pipeline of prefetches, whose gain shows only in a whole cluster |
 | [The overlay's links expire by number](overlay-expiry.md) | An eviction touches no write and no bucket; what still bounds the leader |
 | [A log write without a wake-up](log-write-without-wakeup.md) | Profiles of the leader and a replica at 90,000 writes/s, and five options that were not kept |

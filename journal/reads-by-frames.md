@@ -41,3 +41,28 @@ Those reads take 0.10 to 0.17 ms longer, and one client's consecutive reads do n
 
 On real processes, reads still cost the leader more CPU than writes. At 3,000 requests/s it used 0.83 cores for reads and 0.70 for writes with 9 nodes, and 0.73 and 0.58 with 30. That is one run, on four cores of a shared machine.
 The writes saturated those cores, took 8 and 27 ms, and so shared larger frames. The whole cluster used less for reads: 1.9 against 2.6 cores, and 3.1 against 3.4.
+
+## Queries to the fastest members
+
+A profile of those reads had two thirds of the leader's time in sending the queries and receiving the answers. So a query now goes to the members that answered the latest query or heartbeat first: a majority and one spare, which is 6 of 9 peers, or 16 of 30.
+It goes to all if the last one is unanswered or took over 1 ms, and is repeated to all after 2 ms. The recipients affect no argument for safety.
+
+| Data nodes; requests/s | Messages for a write | For a read, before | Now |
+|---|---|---|---|
+| 9; 3,000 | 15 | 11.7 | 7.9 |
+| 9; 10,000 | 6.1 | 4.3 | 2.8 |
+| 30; 3,000 | 90 | 41 | 21 |
+| 30; 10,000 | 15 | 14.8 | 7.6 |
+
+Those are from the simulator. Without the spare, each stall of one recipient would delay reads by 1 to 2 ms; that was not built. If two recipients fail together, one read waits 2 ms, and the next query has other recipients.
+
+## A frame counts on receipt
+
+The first table rejected a confirmation on receipt, because it doubles the replicas' messages. But each confirmation has always carried the index that the replica has *received*, also in release 0.4.0.
+The proof needs only that the replica has reported the frame before its seal, and not that the frame is on its disk. So the confirmation of one frame now proves the epoch for the frames that have arrived during its sync, at no cost.
+
+"Safe" became "its receivers meet a log grant". A successor must cover that grant, so one of them has sealed its log by then, and a node reports nothing after its seal.
+
+In the simulator, with nine nodes, syncs of 1 ms on average and 10,000 writes/s, a read's mean latency fell from 2.65 to 1.30 ms, while a write under `majority` takes 2.9. On tmpfs a sync is free, and no gain is expected.
+
+`TestReadWaitsForAConfirmationOfTheEpoch` had withheld the frames' confirmations by stalling the disks. It now drops the replication messages, and releases the read while the disks stay stalled.

@@ -37,8 +37,8 @@ type scriptedCluster struct {
 	// gatewayState, unless nil, replaces the state of c in the view of gateway.
 	gatewayState *metadata.State
 	// withholdsLease stops the leader's renewals, and withholdsConfirmation the answers to its epoch queries.
-	// withholdsCommands drops its proposals.
-	withholdsLease, withholdsConfirmation, withholdsCommands bool
+	// withholdsCommands drops its proposals, and withholdsReplication the frames and their confirmations.
+	withholdsLease, withholdsConfirmation, withholdsCommands, withholdsReplication bool
 }
 
 // scriptedNode is an Engine's host and metadata.Link.
@@ -156,6 +156,7 @@ func (s *scriptedCluster) runStep() {
 			}
 			switch receiver := s.nodes[message.To]; {
 			case receiver != sender && (sender.isIsolated || receiver.isIsolated):
+			case message.Channel == host.ChannelReplication && s.withholdsReplication:
 			case message.Channel == host.ChannelReply:
 				s.gateway.Receive(sender.view.Self, message.Channel, message.Payload)
 			default:

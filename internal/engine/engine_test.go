@@ -84,14 +84,14 @@ func TestLeaderWithoutALeaseLogsNothingAndResigns(t *testing.T) {
 
 func TestReadWaitsForAConfirmationOfTheEpoch(t *testing.T) {
 	for name, confirm := range map[string]func(s *scriptedCluster){
-		"by a query": func(s *scriptedCluster) { s.withholdsConfirmation = false },
-		"by a frame": func(s *scriptedCluster) { s.b.isDiskStalled = false },
+		"by a query":                            func(s *scriptedCluster) { s.withholdsConfirmation = false },
+		"by a frame that no replica has stored": func(s *scriptedCluster) { s.withholdsReplication = false },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScriptedCluster(t)
 			s.withholdsConfirmation = true
 			s.requireReceipt(s.submitPut(majorityRule, "k", "1"), majorityRule)
-			s.b.isDiskStalled, s.c.isDiskStalled = true, true
+			s.b.isDiskStalled, s.c.isDiskStalled, s.withholdsReplication = true, true, true
 			read := s.submitRequest(newScriptedGet("k"))
 			s.requirePending(read, 100*time.Millisecond)
 			confirm(s)

@@ -315,7 +315,8 @@ func (l *leader) observeProgress(now host.Time) {
 	l.tracker.ConfirmationDelay = l.confirmations.updateDelay(now, &e.view)
 	l.reviewGrants(now)
 	l.batcher.unreplicated.Release(l.grants.SafeIndex)
-	l.batcher.window.releaseSafe(l.grants.SafeIndex, l.tracker.ListHolders)
+	l.batcher.window.confirmEpoch(l.progress.ListReceivers, l.grants.MeetsLogGrant)
+	l.batcher.window.releaseSafe(l.grants.SafeIndex)
 	for _, event := range l.monitor.Update(now) {
 		l.recordEvent(&event)
 	}

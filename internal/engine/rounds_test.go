@@ -27,19 +27,26 @@ func TestBusyLeaderStartsARoundOnlyForSlowFramesOrATTL(t *testing.T) {
 	require.True(t, isDue)
 }
 
-func TestFrameConfirmsTheEpochIfItIsSafeAndOnHalfOfTheMembers(t *testing.T) {
+func TestFrameConfirmsTheEpochIfItsReceiversAreHalfOfTheMembersAndMeetALogGrant(t *testing.T) {
 	for _, test := range []struct {
-		members, holders api.NodeSet
-		safeIndex        uint64
-		expected         host.Time
+		members, receivers api.NodeSet
+		meetsLogGrant      bool
+		expected           host.Time
 	}{
-		{0b1111, 0b0011, 5, 100},
-		{0b1111, 0b0011, 4, 0},
-		{0b111, 0b001, 5, 0}, // One of two data nodes has a log grant of its own.
+		{0b1111, 0b0011, true, 100},
+		{0b1111, 0b0011, false, 0},
+		{0b111, 0b001, true, 0}, // One of two data nodes has a log grant of its own.
 	} {
 		window := frameWindow{members: test.members}
 		window.frames.PushBack(sentFrame{lastIndex: 5, cutAt: 100})
-		window.releaseSafe(test.safeIndex, func(uint64) api.NodeSet { return test.holders })
+		window.frames.PushBack(sentFrame{lastIndex: 6, cutAt: 200})
+		listReceivers := func(index uint64) api.NodeSet {
+			if index > 5 {
+				return 0b1
+			}
+			return test.receivers
+		}
+		window.confirmEpoch(listReceivers, func(nodes api.NodeSet) bool { return test.meetsLogGrant && nodes == test.receivers })
 		require.Equal(t, test.expected, window.confirmedAt, "%+v", test)
 	}
 }

@@ -121,6 +121,16 @@ func (g *Grants) findLogIndex(durable *api.NodeIndexes) uint64 {
 	return index
 }
 
+// MeetsLogGrant reports whether an entry on nodes would be safe.
+func (g *Grants) MeetsLogGrant(nodes api.NodeSet) bool {
+	for i := range g.usable {
+		if open := &g.usable[i]; open.isLogGrant() && open.Rule.IsMetBy(nodes&open.Eligible) {
+			return true
+		}
+	}
+	return false
+}
+
 // UpdateSafeIndex raises SafeIndex to what durable meets.
 func (g *Grants) UpdateSafeIndex(durable *api.NodeIndexes) {
 	if index := g.findLogIndex(durable); index >= g.startIndex && index > g.SafeIndex {

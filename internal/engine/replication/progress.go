@@ -17,6 +17,7 @@ const directiveInterval = 100 * time.Millisecond
 type Progress struct {
 	// Durable and Applied are 0 for a node that does not count toward rules.
 	Durable, Applied api.NodeIndexes
+	received         api.NodeIndexes
 	// Applying holds the replicas whose store trailed the leader's by over maxHealthyApplyLag at their last Directive.
 	// After a rebuild that can last for minutes, while the log is complete.
 	Applying api.NodeSet
@@ -92,9 +93,10 @@ func (p *Progress) SetState(now host.Time, state *metadata.State) {
 }
 
 func (p *Progress) publish(now host.Time, node api.NodeID) {
-	var durable, applied uint64
+	var received, durable, applied uint64
 	r := &p.replicas[node]
 	if r.member != nil && (r.member.CaughtUp || r.isReadReplica()) {
+		received = r.Received
 		durable = r.Durable
 		applied = r.Applied
 	}
@@ -103,15 +105,25 @@ func (p *Progress) publish(now host.Time, node api.NodeID) {
 		p.states.ObserveConfirm(now, node, durable)
 	}
 	if !p.nodes.Contains(node) {
-		durable, applied = 0, 0
+		received, durable, applied = 0, 0, 0
 	}
-	p.Durable[node], p.Applied[node] = durable, applied
+	p.received[node], p.Durable[node], p.Applied[node] = received, durable, applied
+}
+
+// ListReceivers returns the nodes that count toward rules and have reported index, whether or not they have stored it.
+func (p *Progress) ListReceivers(index uint64) (receivers api.NodeSet) {
+	for node := range p.nodes.All() {
+		if p.received[node] >= index {
+			receivers = receivers.With(node)
+		}
+	}
+	return receivers
 }
 
 // RecordLocal records the leader's own progress.
 func (p *Progress) RecordLocal(now host.Time) {
 	r := &p.replicas[p.state.Leader]
-	r.Durable, r.Applied = p.log.Durable.Index, p.log.Applied.Index
+	r.Received, r.Durable, r.Applied = p.log.Last.Index, p.log.Durable.Index, p.log.Applied.Index
 	r.Base, r.IsDiskFull = p.log.Base.Index, p.log.LacksSpace()
 	r.Memory = p.log.Memory
 	p.publish(now, p.state.Leader)
@@ -123,7 +135,8 @@ func (p *Progress) RecordLocal(now host.Time) {
 // or above every write that this and earlier leaders have acknowledged, or 0 if the leader cannot assert that.
 func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session, confirm *Confirm, freshIndex uint64) {
 	r := &p.replicas[from]
-	if !p.recipients.Contains(from) || confirm.Incarnation != r.member.Incarnation || confirm.Durable > p.log.Last.Index ||
+	if !p.recipients.Contains(from) || confirm.Incarnation != r.member.Incarnation ||
+		max(confirm.Received, confirm.Durable) > p.log.Last.Index ||
 		session.isOlderThan(r.session) || (session == r.session && confirm.SentAt < r.SentAt) {
 		return
 	}

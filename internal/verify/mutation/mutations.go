@@ -156,8 +156,9 @@ var mutations = []mutation{
 	forceCondition("messages_carry_epoch", "engine/receive.go", "epoch == e.view.State.Epoch"),
 
 	// Clocks.
-	disableCondition("frame_proof_needs_half_of_members", "engine/framewindow.go", "metadata.ContainsMajority(w.members&^listHolders(frame.lastIndex), w.members)"),
-	forceCondition("frame_proof_needs_safe_frame", "engine/framewindow.go", "w.frames.Front().lastIndex <= safeIndex"),
+	disableCondition("frame_proof_needs_half_of_members", "engine/framewindow.go", "metadata.ContainsMajority(w.members&^receivers, w.members)"),
+	forceCondition("frame_proof_needs_log_grant", "engine/framewindow.go", "meetsLogGrant(receivers)"),
+	disableCondition("partial_query_is_repeated", "control/confirmation.go", "l.isDue(c.queriedAt+partialQueryTimeout)"),
 	forceCondition("read_awaits_majority", "engine/replygate.go", "g.arrivals.Front().receivedAt < proof.confirmedAt"),
 	disableCondition("gateway_holds_unconfirmed_rows", "gateway/epochcheck.go", "response.Tag > c.confirmedTag"),
 	disableCondition("no_gateway_answer_after_seal", "gateway/epochcheck.go", "state.Epoch != query.Epoch"),
