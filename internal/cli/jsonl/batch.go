@@ -61,10 +61,11 @@ func (b *batch) hasEnded() bool {
 // leader can evaluate. Otherwise the bisection imports the lines before the rejected one, and names that line.
 func (b *batch) commitRows(ctx context.Context, rows []row) error {
 	lastLine := rows[len(rows)-1].lineNumber
-	unexpired, err := b.omitExpiredRows(ctx, rows)
-	writtenCount := 0
+	converted, expiredCount, err := b.convertExpiries(ctx, rows)
+	var written []row
+	var rule string
 	if err == nil {
-		writtenCount, err = b.writeRows(ctx, unexpired, lastLine)
+		written, rule, err = b.writeRows(ctx, converted, lastLine)
 	}
 	if half := len(rows) / 2; half > 0 && isIndexRejection(err) {
 		if err := b.commitRows(ctx, rows[:half]); err != nil {
@@ -76,8 +77,11 @@ func (b *batch) commitRows(ctx context.Context, rows []row) error {
 		return fmt.Errorf("lines %d to %d: %w", b.nextLine, lastLine, err)
 	}
 	b.nextLine = lastLine + 1
-	b.expiredRowCount += len(rows) - len(unexpired)
-	b.existingRowCount += len(unexpired) - writtenCount
+	b.expiredRowCount += expiredCount
+	b.existingRowCount += len(converted) - len(written)
+	if rowCount := len(rows) - expiredCount - (len(converted) - len(written)); rowCount > 0 {
+		b.rowCountByRule[rule] += rowCount
+	}
 	return nil
 }
 
@@ -88,46 +92,51 @@ func isIndexRejection(err error) bool {
 		(failure.Code == client.ErrInvalid && failure.Reason == string(api.ErrorUnindexable)))
 }
 
-// omitExpiredRows returns a copy, in which ttl replaces expiresAt. It uses the cluster's time, since this machine's may be
-// wrong.
-func (b *batch) omitExpiredRows(ctx context.Context, rows []row) (unexpired []row, err error) {
+// convertExpiries returns a copy, in which ttl replaces expiresAt. It uses the cluster's time, since this machine's may be
+// wrong. An expired row has the effect of a put and its expiry: it deletes its key, whose older row would otherwise stay.
+// With IfAbsent it has no effect, and is omitted.
+func (b *batch) convertExpiries(ctx context.Context, rows []row) (converted []row, expiredCount int, err error) {
 	var now time.Time
 	if slices.ContainsFunc(rows, func(r row) bool { return !r.expiresAt.IsZero() }) {
 		now, err = b.destination.GetTime(ctx)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	unexpired = make([]row, 0, len(rows))
+	converted = make([]row, 0, len(rows))
 	for _, row := range rows {
 		if row.expiresAt.After(now) {
 			row.ttl = row.expiresAt.Sub(now)
 		} else if !row.expiresAt.IsZero() {
-			continue
+			expiredCount++
+			if b.options.IfAbsent {
+				continue
+			}
+			row.isDelete = true
 		}
-		unexpired = append(unexpired, row)
+		converted = append(converted, row)
 	}
-	return unexpired, nil
+	return converted, expiredCount, nil
 }
 
 // writeRows commits one transaction, and overwrites rows. With IfAbsent, the leader checks every key that is written. A
 // conflict names only one, so the others that exist are found by reads: a repetition for each would be quadratic.
-func (b *batch) writeRows(ctx context.Context, rows []row, lastLine int) (writtenCount int, err error) {
+func (b *batch) writeRows(ctx context.Context, rows []row, lastLine int) (written []row, rule string, err error) {
 	for len(rows) > 0 {
 		operations := make([]client.Operation, len(rows))
 		for j := range rows {
 			operations[j] = rows[j].newOperation(b.options.IfAbsent)
 		}
-		err = b.commitOperations(ctx, lastLine, operations)
+		rule, err = b.commitOperations(ctx, lastLine, operations)
 		failure, isFailure := errors.AsType[*client.Error](err)
 		if !isFailure || failure.Code != client.ErrConflict || failure.Reason != api.ConflictExists.String() {
-			return len(rows), err
+			return rows, rule, err
 		}
 		if rows, err = b.omitExistingRows(ctx, slices.Delete(rows, failure.Operation-1, failure.Operation)); err != nil {
-			return 0, err
+			return nil, "", err
 		}
 	}
-	return 0, nil
+	return nil, "", nil
 }
 
 func (r *row) newOperation(ifAbsent bool) client.Operation {
@@ -170,16 +179,13 @@ func (b *batch) omitExistingRows(ctx context.Context, rows []row) (absent []row,
 	return absent, nil
 }
 
-func (b *batch) commitOperations(ctx context.Context, lastLine int, operations []client.Operation) error {
+func (b *batch) commitOperations(ctx context.Context, lastLine int, operations []client.Operation) (rule string, _ error) {
 	receipt, err := b.destination.Commit(ctx, client.WriteOptions{Scope: b.options.Scope}, operations...)
 	failure, isFailure := errors.AsType[*client.Error](err)
 	if isFailure && failure.Code == client.ErrUnknown {
-		receipt.Rule, err = b.resolveOutcome(ctx, failure, lastLine)
+		return b.resolveOutcome(ctx, failure, lastLine)
 	}
-	if err == nil {
-		b.rowCountByRule[receipt.Rule] += len(operations)
-	}
-	return err
+	return receipt.Rule, err
 }
 
 // resolveOutcome cancels a transaction whose outcome is unknown. Otherwise a delayed attempt could overwrite the

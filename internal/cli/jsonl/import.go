@@ -63,7 +63,8 @@ type ImportResult struct {
 	NextLine       int            `json:"next_line"`
 	RowCount       int            `json:"row_count"`
 	RowCountByRule map[string]int `json:"row_count_by_rule"`
-	// ExpiredRowCount counts the rows that were omitted because their expires_at had passed.
+	// ExpiredRowCount counts the rows that were omitted because their expires_at had passed. Without IfAbsent, their keys
+	// were deleted.
 	ExpiredRowCount int `json:"expired_row_count"`
 	// ExistingRowCount counts those that IfAbsent has omitted. RowCount includes the lines with delete.
 	ExistingRowCount int `json:"existing_row_count"`

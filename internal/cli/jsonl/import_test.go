@@ -182,10 +182,26 @@ func TestExpiryCountsFromTheClustersTime(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []int{3, 1, 5}, []int{result.RowCount, result.ExpiredRowCount, result.NextLine})
 	assert.Equal(t, [][]client.Operation{{
+		client.Delete("t", "due"),
 		client.Put("t", "absolute", nil).WithTTL(61 * time.Second),
 		client.Put("t", "relative", nil).WithTTL(5 * time.Second),
 		client.Put("t", "permanent", nil),
 	}}, destination.transactions)
+}
+
+func TestExpiredLineLeavesNoOlderRowOfItsKey(t *testing.T) {
+	const text = `{"key": "k", "value": "old"}
+		{"key": "k", "value": "new", "expires_at": 1700000000000}`
+	put := client.Put("t", "k", []byte("old"))
+	for ifAbsent, expected := range map[bool][]client.Operation{false: {put, client.Delete("t", "k")}, true: {put.IfAbsent()}} {
+		var destination mockDestination
+		result, err := destination.importText(t, text, jsonl.ImportOptions{Table: "t", IfAbsent: ifAbsent})
+		require.NoError(t, err)
+		assert.Equal(t, [][]client.Operation{expected}, destination.transactions)
+		assert.Equal(t, jsonl.ImportResult{
+			Complete: true, FirstLine: 1, NextLine: 3, RowCount: 1, RowCountByRule: map[string]int{"strict": 1}, ExpiredRowCount: 1,
+		}, result)
+	}
 }
 
 func TestUnpairedSurrogateInAUTF16FileIsAnError(t *testing.T) {
@@ -210,6 +226,6 @@ func FuzzImport(f *testing.F) {
 		var destination mockDestination
 		result, err := destination.importText(t, text, jsonl.ImportOptions{})
 		require.Equal(t, err == nil, result.Complete)
-		require.Len(t, slices.Concat(destination.transactions...), result.RowCount)
+		require.Len(t, slices.Concat(destination.transactions...), result.RowCount+result.ExpiredRowCount)
 	})
 }

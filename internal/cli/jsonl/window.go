@@ -1,6 +1,7 @@
 package jsonl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -75,7 +76,7 @@ func (w *window) startBatch(ctx context.Context, b *batch) error {
 		}
 	}
 	if err := w.limiter.WaitN(ctx, len(b.rows)); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	for len(w.running) >= max(w.options.Concurrency, 1) || (len(w.running) > 0 && w.running[0].hasEnded()) {
 		w.finishOldest()
@@ -114,6 +115,9 @@ func (w *window) finishOldest() {
 	if w.err != nil {
 		for _, count := range b.rowCountByRule {
 			result.LaterRowCount += count
+		}
+		if !w.options.IfAbsent {
+			result.LaterRowCount += b.expiredRowCount // Their keys have been deleted.
 		}
 		if b.unknown != nil {
 			result.LaterUnknown = append(result.LaterUnknown, *b.unknown)
