@@ -135,6 +135,8 @@ func TestAuditLogRecordsEachKindOfAction(t *testing.T) {
 		require.Contains(t, server.sendRequest("unknown", "/v1/status", ""), "NOAUTH")
 		require.Contains(t, server.sendRequest(user, "/v1/get", `{"table": "sailings", "key": "secret-key"}`), "NOPERM")
 		require.Contains(t, server.sendRequest("root", "/v1/admin/user.alter", `{"name": "root", "pasword": "secret"}`), "ERR")
+		joined := []string{"ADMIN", `user.create {"name": "x", "password": "secret"}`}
+		require.Contains(t, server.sendCommands([]string{"AUTH", "root", auditPassword}, joined), "ERR")
 		server.sendRequest("root", "/v1/admin/user.drop", `{"name": "`+user+`"}`)
 		server.waitForRecords(
 			audit.Record{Event: "login", User: "reader", Result: "ok"},
@@ -150,6 +152,7 @@ func TestAuditLogRecordsEachKindOfAction(t *testing.T) {
 			audit.Record{Event: "admin", User: "root", Operation: "user.create", Argument: `{"name":"` + user, Result: "ok"},
 			audit.Record{Event: "admin", User: "root", Operation: "user.drop", Argument: `{"name":"` + user, Result: "ok"},
 			audit.Record{Event: "admin", User: "root", Operation: "user.alter", Result: "ERR"},
+			audit.Record{Event: "admin", User: "root", Operation: "(redacted)", Result: "ERR"},
 			audit.Record{Event: "backup", User: "root", Operation: "backup.begin", Result: "ok"},
 			audit.Record{Event: "backup", User: "root", Operation: "backup.end", Result: "ok"},
 			audit.Record{Event: "export", User: "reader", Operation: "read", Table: "sailings", Result: "ok"},

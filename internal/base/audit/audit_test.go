@@ -121,9 +121,21 @@ func TestCloseWritesTheCounts(t *testing.T) {
 func TestArgumentKeepsOnlyPublicFields(t *testing.T) {
 	for body, expected := range map[string]string{
 		`{"name": "a\n", "Password": "p", "rights": {"*": "read"}}`: `{"name":"a\n","Password":"(redacted)","rights":{"*":"read"}}`,
-		`{"pasword": "p"}`: `{"pasword":"(redacted)"}`,
-		`{"password" "p"}`: "", `["p"]`: "", `p`: "", ``: "",
+		`{"pasword": "p"}`:                                              `{"pasword":"(redacted)"}`,
+		`{"rights": {"t": "read", "password": "p"}}`:                    `{"rights":"(redacted)"}`,
+		`{"name": {"password": "p"}}`:                                   `{"name":"(redacted)"}`,
+		`{"fields": [{"password": "p"}]}`:                               `{"fields":"(redacted)"}`,
+		`{"fields": ["/a"], "rights": { "t" : "none" , "u": "admin" }}`: `{"fields":["/a"],"rights":{"t":"none","u":"admin"}}`,
+		`{"password" "p"}`:                                              "", `["p"]`: "", `p`: "", ``: "",
 	} {
 		require.Equal(t, expected, RedactArgument([]byte(body)), body)
+	}
+}
+
+func TestOperationKeepsNoMisplacedArgument(t *testing.T) {
+	for name, expected := range map[string]string{
+		"NODE.Declare-Lost": "node.declare-lost", `user.create {"password": "p"}`: "(redacted)", `{"password":"p"}`: "(redacted)",
+	} {
+		require.Equal(t, expected, RedactOperation(name), name)
 	}
 }

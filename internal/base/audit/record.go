@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -98,8 +100,33 @@ var publicFields = []string{
 	"read_replica", "peer_address", "client_address", "http_address", "epoch", "delete_writes",
 }
 
-// RedactArgument returns the JSON argument of an ADMIN operation, in which each field outside publicFields has the value
-// "(redacted)". It returns "" unless body is a JSON object.
+const redactedText = "(redacted)"
+
+var (
+	operationPattern = regexp.MustCompile(`^[a-z.-]*$`)
+	// rightsPattern matches the only object in a valid argument, which maps tables to rights.
+	rightsPattern = regexp.MustCompile(`(?i)^\{\s*("[^"\\]*"\s*:\s*"(read|write|admin|none)"\s*,?\s*)*\}$`)
+)
+
+// RedactOperation returns name in lower case, or "(redacted)" if it cannot be an ADMIN operation. A client may have joined
+// the operation and its argument, or swapped them.
+func RedactOperation(name string) string {
+	if name = strings.ToLower(name); operationPattern.MatchString(name) {
+		return name
+	}
+	return redactedText
+}
+
+// hasUnknownMembers reports whether value may hold a field that a misplaced bracket has moved into it.
+func hasUnknownMembers(value json.RawMessage) bool {
+	if value[0] == '[' {
+		return json.Unmarshal(value, new([]string)) != nil
+	}
+	return value[0] == '{' && !rightsPattern.Match(value)
+}
+
+// RedactArgument returns the JSON argument of an ADMIN operation, in which each field outside publicFields, or with
+// unknown members, has the value "(redacted)". It returns "" unless body is a JSON object.
 func RedactArgument(body []byte) string {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	if token, _ := decoder.Token(); token != json.Delim('{') {
@@ -112,8 +139,8 @@ func RedactArgument(body []byte) string {
 		if err != nil || decoder.Decode(&value) != nil {
 			return ""
 		}
-		if !slices.Contains(publicFields, strings.ToLower(fmt.Sprint(name))) {
-			value = json.RawMessage(`"(redacted)"`)
+		if !slices.Contains(publicFields, strings.ToLower(fmt.Sprint(name))) || hasUnknownMembers(value) {
+			value = json.RawMessage(strconv.Quote(redactedText))
 		}
 		member, _ := json.Marshal(map[string]json.RawMessage{fmt.Sprint(name): value}) // It was decoded from JSON.
 		members = append(members, string(member[1:len(member)-1]))

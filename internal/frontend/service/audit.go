@@ -3,7 +3,6 @@ package service
 import (
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/audit"
@@ -68,7 +67,7 @@ func (a Access) newAuditRecord(operation string) audit.Record {
 }
 
 func (a Access) auditOperation(operation string, body []byte, err error) {
-	record := a.newAuditRecord(strings.ToLower(operation))
+	record := a.newAuditRecord(audit.RedactOperation(operation))
 	isChange := slices.Contains(changeOperations, record.Operation)
 	if isChange && len(body) <= a.GetMaxAdminBytes() {
 		record.Argument = audit.RedactArgument(body)
