@@ -39,7 +39,8 @@ type interval struct {
 func (w *Window) AddBatches(now host.Time, batches []telemetry.Batch, isLeading bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !isLeading {
+	// The start of the first call's batches is unknown, and the clock does not begin with the process.
+	if !isLeading || w.startedAt == 0 {
 		w.intervals, w.startedAt = nil, now
 		return
 	}

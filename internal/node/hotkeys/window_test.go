@@ -24,7 +24,8 @@ type fixture struct {
 }
 
 func newFixture() *fixture {
-	f := new(fixture)
+	f := &fixture{now: time.Hour}
+	f.AddBatches(f.now, nil, false)
 	f.recorder.SetState(&metadata.State{Epoch: 1})
 	return f
 }
@@ -90,4 +91,16 @@ func TestManyConflictsLeaveRoomForTheBusiestRows(t *testing.T) {
 
 	f.AddBatches(f.now, nil, false)
 	assert.Nil(t, f.RankKeys(), "a former leader reports nothing")
+}
+
+func TestWindowOfANodeThatLeadsFromItsStartExcludesTheTimeBefore(t *testing.T) {
+	f := newFixture()
+	f.Window = Window{}
+	for range 5 {
+		f.addTransaction(nil, "counter")
+		f.collectSamples()
+	}
+	report := f.RankKeys()
+	assert.EqualValues(t, 1000, report.WindowMillis)
+	assert.EqualValues(t, 4, report.OperationRate)
 }
