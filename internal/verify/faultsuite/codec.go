@@ -37,6 +37,8 @@ type codec struct {
 	// valuePadding follows the write's ID in a head value.
 	valuePadding string
 	nodeIndexes  map[string]uint8
+	// hasFinalErrors is false if the run began before cluster version 5, when a resend after an error may still commit.
+	hasFinalErrors bool
 }
 
 func (c *codec) getMarkerPrefix() string { return c.runPrefix + "m/" }
@@ -177,7 +179,8 @@ func (d replyDecoder) decodeError(text string) {
 	}
 	d.decodeConflictReason(text)
 	code := api.ParseError(text).Code
-	if d.record.Kind.IsWrite() && d.record.RequestNumber != 0 && (code == api.CodeRefused || code == api.CodeAborted) {
+	isRejection := code == api.CodeRefused || code == api.CodeAborted
+	if d.hasFinalErrors && isRejection && d.record.Kind.IsWrite() && d.record.RequestNumber != 0 {
 		d.record.Flags |= historycheck.FinalError
 	}
 }

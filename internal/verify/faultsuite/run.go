@@ -197,7 +197,10 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.codec = codec{fmt.Sprintf("%08x/", rand.Uint32()), strings.Repeat(".", r.options.ValueBytes), map[string]uint8{}}
+	r.codec = codec{
+		runPrefix: fmt.Sprintf("%08x/", rand.Uint32()), valuePadding: strings.Repeat(".", r.options.ValueBytes),
+		nodeIndexes: map[string]uint8{}, hasFinalErrors: status.ClusterVersion >= api.ClusterVersion5,
+	}
 	for _, node := range status.Nodes {
 		if node.Role == "data" {
 			r.codec.nodeIndexes[node.Name] = uint8(len(r.environment.Nodes))
