@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"sync"
 
 	"github.com/tervola/quorate/internal/host"
@@ -52,7 +53,7 @@ func sumLengths(parts [][]byte) (size int) {
 // sendQueue accepts messages while it holds less than limitBytes.
 type sendQueue struct {
 	limitBytes int
-	// ready receives a value when the queue stops being empty. Its receiver calls swap before it waits again.
+	// ready wakes the link's own goroutine, which calls swap before it waits again.
 	ready chan struct{}
 
 	mutex   sync.Mutex
@@ -67,20 +68,16 @@ func newSendQueue(channel host.Channel) *sendQueue {
 	return queue
 }
 
-// push adds one message, and reports whether it was accepted.
-func (q *sendQueue) push(parts [][]byte) bool {
+// push adds one message unless it or the queue is too large. The caller that adds the first has the queue written.
+func (q *sendQueue) push(parts [][]byte) (isAccepted, isFirst bool) {
 	size := sumLengths(parts)
 	q.mutex.Lock()
-	queuedBytes := q.pending.byteCount
-	accepted := queuedBytes < q.limitBytes && size <= host.MaxMessageBytes
-	if accepted {
-		q.pending.addMessage(parts)
+	defer q.mutex.Unlock()
+	if q.pending.byteCount >= q.limitBytes || size > host.MaxMessageBytes {
+		return false, false
 	}
-	q.mutex.Unlock()
-	if accepted && queuedBytes == 0 {
-		sendWakeup(q.ready)
-	}
-	return accepted
+	q.pending.addMessage(parts)
+	return true, len(q.pending.partCounts) == 1
 }
 
 func (q *sendQueue) isEmpty() bool { return q.getByteCount() == 0 }
@@ -92,10 +89,17 @@ func (q *sendQueue) getByteCount() int {
 }
 
 // swap exchanges the queued messages with batch, which is empty.
-func (q *sendQueue) swap(batch *messageBatch) {
+func (q *sendQueue) swap(batch *messageBatch) { q.swapUpTo(batch, math.MaxInt) }
+
+// swapUpTo is swap if the queue holds at most maxBytes, and reports that.
+func (q *sendQueue) swapUpTo(batch *messageBatch, maxBytes int) bool {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.pending.byteCount > maxBytes {
+		return false
+	}
 	q.pending, *batch = *batch, q.pending
-	q.mutex.Unlock()
+	return true
 }
 
 // sendWakeup sends to a channel of capacity 1 unless it is full.
