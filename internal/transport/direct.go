@@ -10,8 +10,8 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// maxDirectBytes bounds the time that a write takes from a goroutine other than the link's own.
-const maxDirectBytes = 64 << 10
+// maxDirectBytes bounds the time that SendDirectly takes from its caller.
+const maxDirectBytes = 32 << 10
 
 // linkWriter writes to a link's current connection. Its user holds link.writeMutex.
 type linkWriter struct {
@@ -60,37 +60,30 @@ func (w *linkWriter) resumeStream() error {
 // SendDirectly is Send, but writes a small message on the calling goroutine if its link is idle. That takes as long as
 // waking the link's goroutine, and spares two thread switches. It never blocks.
 func (t *Transport) SendDirectly(to api.NodeID, channel host.Channel, parts ...[]byte) {
-	if l := t.queueMessage(to, channel, parts); l != nil {
-		l.writeWithoutBlocking()
+	if l := t.getLink(to, channel); l == nil || !l.writeIfIdle(parts) {
+		t.Send(to, channel, parts...)
 	}
 }
 
-// writeWithoutBlocking leaves to the link's own goroutine whatever writeIfIdle does not finish.
-func (l *link) writeWithoutBlocking() {
-	if !l.writeIfIdle() {
-		sendWakeup(l.queue.ready)
-	}
-}
-
-// writeIfIdle writes the queued messages if they are small, and reports whether that has left nothing to do.
-func (l *link) writeIfIdle() bool {
-	if !l.writeMutex.TryLock() {
+// writeIfIdle reports whether it has taken the message. It lets no message overtake a queued one.
+func (l *link) writeIfIdle(parts [][]byte) bool {
+	if sumLengths(parts) > maxDirectBytes || !l.writeMutex.TryLock() {
 		return false
 	}
 	defer l.writeMutex.Unlock()
 	w := l.writer
-	if w == nil || w.connection.spool.HasUnsent() || !l.queue.swapUpTo(&w.directBatch, maxDirectBytes) {
+	if w == nil || !l.queue.isEmpty() || w.connection.spool.HasUnsent() {
 		return false
 	}
-	if len(w.directBatch.partCounts) == 0 {
-		return true // The link's own goroutine has taken them.
-	}
+	w.directBatch.addMessage(parts)
 	w.encodeBatch(&w.directBatch)
 	w.directBuffer = w.messages.appendEncoded(w.directBuffer[:0])
 	if _, err := w.connection.stream.Write(w.directBuffer); err != nil {
 		w.closeConnection()
+	} else if w.connection.spool.HasUnsent() {
+		sendWakeup(l.queue.ready)
 	}
-	return !w.connection.spool.HasUnsent()
+	return true
 }
 
 // writeQueued blocks until the socket has accepted the remainder of a direct write, and the queued messages.

@@ -30,8 +30,6 @@ type link struct {
 	logger   *slog.Logger
 	ctx      context.Context
 	cancel   context.CancelFunc
-	// sharedWriter is nil for the link to this node.
-	sharedWriter sharedWriter
 	// unacknowledged belongs to the stream that dialer.hello.StreamID names. Both change only between connections.
 	unacknowledged *retransmissionBuffer
 	// writeMutex is held during each write. It guards writer, which is nil without a connection.

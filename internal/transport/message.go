@@ -2,14 +2,12 @@ package transport
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"net"
-	"slices"
 
 	"github.com/tervola/quorate/internal/base/nonblocking"
 	"github.com/tervola/quorate/internal/host"
@@ -106,24 +104,12 @@ func readMessage(reader *bufio.Reader) ([]byte, error) {
 		return nil, fmt.Errorf("%w: size %d exceeds the limit of %d bytes", errInvalidMessage, size, host.MaxMessageBytes)
 	}
 	_, _ = reader.Discard(messageHeaderBytes) // The bytes are buffered.
-	payload, err := readBytes(reader, int(size))
-	if err != nil {
+	payload := make([]byte, size)
+	if _, err := io.ReadFull(reader, payload); err != nil {
 		return nil, err
 	}
 	if crc32.Checksum(payload, checksumTable) != checksum {
 		return nil, fmt.Errorf("%w: checksum mismatch", errInvalidMessage)
 	}
 	return payload, nil
-}
-
-// readBytes returns size bytes in a new buffer. A clone spares the clearing of that memory, which is in no cache.
-func readBytes(reader *bufio.Reader, size int) ([]byte, error) {
-	if size > reader.Buffered() {
-		data := make([]byte, size)
-		_, err := io.ReadFull(reader, data)
-		return data, err
-	}
-	buffered, _ := reader.Peek(size) // The bytes are buffered.
-	_, _ = reader.Discard(size)
-	return slices.Clip(bytes.Clone(buffered)), nil
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"math"
 	"sync"
 
 	"github.com/tervola/quorate/internal/host"
@@ -53,7 +52,7 @@ func sumLengths(parts [][]byte) (size int) {
 // sendQueue accepts messages while it holds less than limitBytes.
 type sendQueue struct {
 	limitBytes int
-	// ready wakes the link's own goroutine, which calls swap before it waits again.
+	// ready receives a value when the queue stops being empty. Its receiver calls swap before it waits again.
 	ready chan struct{}
 
 	mutex   sync.Mutex
@@ -68,16 +67,20 @@ func newSendQueue(channel host.Channel) *sendQueue {
 	return queue
 }
 
-// push adds one message unless it or the queue is too large. The caller that adds the first has the queue written.
-func (q *sendQueue) push(parts [][]byte) (isAccepted, isFirst bool) {
+// push adds one message, and reports whether it was accepted.
+func (q *sendQueue) push(parts [][]byte) bool {
 	size := sumLengths(parts)
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.pending.byteCount >= q.limitBytes || size > host.MaxMessageBytes {
-		return false, false
+	queuedBytes := q.pending.byteCount
+	accepted := queuedBytes < q.limitBytes && size <= host.MaxMessageBytes
+	if accepted {
+		q.pending.addMessage(parts)
 	}
-	q.pending.addMessage(parts)
-	return true, len(q.pending.partCounts) == 1
+	q.mutex.Unlock()
+	if accepted && queuedBytes == 0 {
+		sendWakeup(q.ready)
+	}
+	return accepted
 }
 
 func (q *sendQueue) isEmpty() bool { return q.getByteCount() == 0 }
@@ -89,17 +92,10 @@ func (q *sendQueue) getByteCount() int {
 }
 
 // swap exchanges the queued messages with batch, which is empty.
-func (q *sendQueue) swap(batch *messageBatch) { q.swapUpTo(batch, math.MaxInt) }
-
-// swapUpTo is swap if the queue holds at most maxBytes, and reports that.
-func (q *sendQueue) swapUpTo(batch *messageBatch, maxBytes int) bool {
+func (q *sendQueue) swap(batch *messageBatch) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.pending.byteCount > maxBytes {
-		return false
-	}
 	q.pending, *batch = *batch, q.pending
-	return true
+	q.mutex.Unlock()
 }
 
 // sendWakeup sends to a channel of capacity 1 unless it is full.

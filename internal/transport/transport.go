@@ -84,8 +84,6 @@ type Transport struct {
 	// change. The latter lets a node with an outdated member list answer a new member.
 	peers   map[api.NodeID]Peer
 	inbound map[inboundKey]*inboundStream
-	// sharedWriters has nil for each that no link has needed.
-	sharedWriters [host.ConnectionCount][api.MaxMembers / linksPerWriter]sharedWriter
 	// names resolves the members' addresses, because a failover opens links that have never been used. That
 	// includes this node's own, which a status request probes.
 	names dial.Prefetcher
@@ -156,24 +154,9 @@ func (t *Transport) getDialAddress(peer Peer) string {
 
 // Send implements host.Host.Send. It is safe for concurrent use.
 func (t *Transport) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
-	if l := t.queueMessage(to, channel, parts); l != nil {
-		l.requestWrite()
-	}
-}
-
-// queueMessage returns the link if the message is the first in its queue. The caller then has the queue written.
-func (t *Transport) queueMessage(to api.NodeID, channel host.Channel, parts [][]byte) *link {
-	l, isAccepted, isFirst := t.getLink(to, channel), false, false
-	if l != nil {
-		isAccepted, isFirst = l.queue.push(parts)
-	}
-	if !isAccepted {
+	if l := t.getLink(to, channel); l == nil || !l.queue.push(parts) {
 		t.GetCounters(channel).DroppedMessages.Add(1)
 	}
-	if !isFirst {
-		return nil
-	}
-	return l
 }
 
 func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
@@ -202,7 +185,6 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 	if to == t.self.ID {
 		t.goroutines.Go(func() { l.deliverLocally(t.config.Receive, t.config.FlushReceived) })
 	} else {
-		l.sharedWriter = t.findOrStartSharedWriter(to, channel)
 		t.goroutines.Go(l.deliverRemotely)
 	}
 	slot.Store(l)
