@@ -107,6 +107,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Peer transport](peer-transport.md) | Recovery from silent partitions; raw system calls, tried and removed |
 | [Event loop](event-loop.md) | How the state machines are hosted |
 | [Garbage collection](garbage-collection.md) | The recurring stalls of long runs were the leader's collections |
+| [A replica's wake-ups](replica-wakeups.md) | A replica's CPU by stage, a frame's steps until it is confirmed, the runtime's monitor thread, and which background work delays a frame |
 | [Handoffs and the runtime](thread-wakeups.md) | Passes on the goroutine that brings the event; the sockets' roofline; why the CPU per write did not halve |
 | [Idle connections](idle-connections.md) | The input's own clients took the cores; why another user's logins were closed |
 | [Background priority](background-priority.md) | Long work yields until the network has been polled; why goodput dipped every 10 s |
