@@ -239,6 +239,7 @@ func (q *sendQueues) drainSessionTo(calls []*Call, session *Session) []*Call {
 		}
 	}
 	if drained := q.bySession[session]; drained != nil {
+		q.resumeCongested() // That needs the first call of each queue.
 		calls = q.drainQueueTo(calls, &drained.calls)
 		q.visitQueues(func(*bulkQueue) {}) // It removes the empty queue.
 	}
