@@ -2,9 +2,14 @@ package feed_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -31,13 +37,17 @@ var (
 	behindCount    = flag.Int("behind", 0, "its further consumers, which read the log from its start again and again")
 	valueBytes     = flag.Int("value-bytes", 200, "the size of its values")
 	isNamed        = flag.Bool("named", false, "gives its consumers names")
+	profilePath    = flag.String("profiles", "", "a directory for the CPU profile of each of its nodes and routers")
 )
 
 // BenchmarkConsumers reports the time from a write's scheduled start to its consumer, over 10 s after 5 s of warm-up.
 // Run it with -benchtime 1x.
 func BenchmarkConsumers(b *testing.B) {
 	const warmUp, duration, writerCount = 5 * time.Second, 10 * time.Second, 2000
-	cluster := clustertest.StartCluster(b, devcluster.Options{Groups: *groups, NoProxy: true, RouterCount: *routerCount})
+	cluster := clustertest.StartCluster(b, devcluster.Options{
+		Groups: *groups, NoProxy: true, RouterCount: *routerCount,
+		ServeArguments: []string{"--pprof"}, RouterArguments: []string{"--pprof"},
+	})
 	var databases []*client.Client
 	for _, router := range cluster.GetManifest().Routers {
 		databases = append(databases, clustertest.NewClient(b, client.Options{Addresses: []string{router.ClientAddress}}))
@@ -53,6 +63,7 @@ func BenchmarkConsumers(b *testing.B) {
 	var consumers, writers sync.WaitGroup
 	var mutex sync.Mutex
 	var changeDelays, writeDelays []time.Duration
+	var pageCount atomic.Int64
 	recordDelay := func(delays *[]time.Duration, offset time.Duration) {
 		if isMeasured(offset) {
 			mutex.Lock()
@@ -67,6 +78,9 @@ func BenchmarkConsumers(b *testing.B) {
 		}
 		consumers.Go(func() {
 			err := databases[index%len(databases)].FollowPartitions(ctx, query, *partitionCount, func(_ context.Context, page client.ChangesPage) error {
+				if isMeasured(time.Since(startTime)) {
+					pageCount.Add(1)
+				}
 				for _, change := range page.Changes {
 					offset, _ := strconv.Atoi(string(change.Value[:16]))
 					recordDelay(&changeDelays, time.Duration(offset))
@@ -100,6 +114,8 @@ func BenchmarkConsumers(b *testing.B) {
 			}
 		})
 	}
+	sleep.For(ctx, warmUp-time.Since(startTime))
+	reportCPUTimes(b, cluster.GetManifest(), duration)
 	writers.Wait()
 	assert.Eventually(b, func() bool {
 		mutex.Lock()
@@ -114,4 +130,57 @@ func BenchmarkConsumers(b *testing.B) {
 		b.ReportMetric(delays[len(delays)*99/100].Seconds()*1000, name+"-p99-ms")
 	}
 	b.ReportMetric(float64(behindChangeCount.Load())/time.Since(startTime).Seconds(), "behind-changes/s")
+	b.ReportMetric(float64(pageCount.Load())/duration.Seconds(), "pages/s")
+}
+
+// reportCPUTimes reports the cores that the nodes, the routers and the benchmark itself use during the next duration.
+func reportCPUTimes(b *testing.B, manifest devcluster.Manifest, duration time.Duration) {
+	processIDs, httpAddresses := map[string][]int{"generator": {os.Getpid()}}, map[string]string{}
+	for _, node := range manifest.GetDataNodes() {
+		processIDs["node"], httpAddresses[node.Name] = append(processIDs["node"], node.PID), node.HTTPAddress
+	}
+	for _, router := range manifest.Routers {
+		processIDs["router"], httpAddresses[router.Name] = append(processIDs["router"], router.PID), router.HTTPAddress
+	}
+	var samplers sync.WaitGroup
+	defer samplers.Wait()
+	for name, address := range httpAddresses {
+		if *profilePath != "" {
+			url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", address, duration.Seconds())
+			samplers.Go(func() { assert.NoError(b, downloadFile(b.Context(), url, filepath.Join(*profilePath, name+".pprof"))) })
+		}
+	}
+	startSeconds := map[string]float64{}
+	for role, group := range processIDs {
+		startSeconds[role] = sumCPUSeconds(b, group)
+	}
+	sleep.For(b.Context(), duration)
+	for role, group := range processIDs {
+		b.ReportMetric((sumCPUSeconds(b, group)-startSeconds[role])/duration.Seconds(), role+"-cores")
+	}
+}
+
+func sumCPUSeconds(b *testing.B, processIDs []int) (seconds float64) {
+	for _, processID := range processIDs {
+		process, err := procfs.NewProc(processID)
+		require.NoError(b, err)
+		stat, err := process.Stat()
+		require.NoError(b, err)
+		seconds += stat.CPUTime()
+	}
+	return seconds
+}
+
+func downloadFile(ctx context.Context, url, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	data, err := io.ReadAll(response.Body)
+	return errors.Join(err, os.WriteFile(path, data, 0o600))
 }
