@@ -19,9 +19,19 @@ type ChangesRequest struct {
 	Table    string // Empty selects every table.
 	// Partition, unless zero, selects a share of the keys, and so splits transactions. Consumer has a cursor for each.
 	Partition Partition
-	Limit     int // 1 to MaxRangeRows. A page never splits a transaction, so it may exceed Limit.
+	// PartitionMask, unless 0, selects the PartitionSet that starts at Partition. Only routers send it.
+	PartitionMask uint64
+	// Acknowledged, unless nil, has a new cursor of Consumer for each bit of PartitionMask, at most After. The request only
+	// saves them, and its page is empty.
+	Acknowledged *[PartitionGroupSize]Position
+	Limit        int // 1 to MaxRangeRows. A page never splits a transaction, so it may exceed Limit.
 	// Block is how long to wait if there is no change yet.
 	Block time.Duration
+}
+
+// GetPartitions returns the partitions that r selects.
+func (r *ChangesRequest) GetPartitions() PartitionSet {
+	return PartitionSet{r.Partition, max(r.PartitionMask, 1)}
 }
 
 // NowPosition is the text that selects ChangesRequest.StartsNow.

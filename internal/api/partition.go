@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 )
 
 // MaxPartitionCount is below MaxOperations, so that one transaction can delete every cursor of a named consumer.
@@ -18,9 +19,31 @@ type Partition struct {
 // It is the CRC-32 of zlib, which every language's standard library has.
 func ComputeKeyHash(key []byte) uint32 { return crc32.ChecksumIEEE(key) }
 
+// ComputePartitionIndex returns the partition, out of count, of a result of ComputeKeyHash. A count of 0 gives 0.
+func ComputePartitionIndex(keyHash uint32, count int) int {
+	return int(uint64(keyHash) * uint64(count) >> 32)
+}
+
+// PartitionGroupSize is the number of consecutive partitions that one PartitionSet can select.
+const PartitionGroupSize = 64
+
+// PartitionSet selects the partition First.Index+i for each bit i of Mask.
+type PartitionSet struct {
+	First Partition
+	Mask  uint64
+}
+
 // ContainsHash takes a result of ComputeKeyHash.
-func (p Partition) ContainsHash(keyHash uint32) bool {
-	return uint64(keyHash)*uint64(p.Count)>>32 == uint64(p.Index)
+func (s PartitionSet) ContainsHash(keyHash uint32) bool {
+	// A negative offset wraps around, and so shifts out every bit.
+	return s.Mask>>uint(ComputePartitionIndex(keyHash, s.First.Count)-s.First.Index)&1 != 0
+}
+
+// ListOffsets yields the set bits of Mask in ascending order.
+func (s PartitionSet) ListOffsets(yield func(offset int) bool) {
+	for mask := s.Mask; mask != 0 && yield(bits.TrailingZeros64(mask)); {
+		mask &= mask - 1
+	}
 }
 
 // Validate returns an error unless p is a partition. The zero value is none.

@@ -9,7 +9,7 @@ import (
 
 func listPartitionsOfKey(key string, count int) (indexes []int) {
 	for index := range count {
-		if (Partition{Index: index, Count: count}).ContainsHash(ComputeKeyHash([]byte(key))) {
+		if (PartitionSet{Partition{Index: index, Count: count}, 1}).ContainsHash(ComputeKeyHash([]byte(key))) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -26,7 +26,7 @@ func TestPartitionOfAKeyNeverChanges(t *testing.T) {
 		for i, count := range counts {
 			assert.Equal(t, []int{expected[i]}, listPartitionsOfKey(key, count), "key %q, count %d", key, count)
 		}
-		assert.True(t, Partition{}.ContainsHash(ComputeKeyHash([]byte(key))))
+		assert.True(t, new(ChangesRequest).GetPartitions().ContainsHash(ComputeKeyHash([]byte(key))))
 	}
 }
 

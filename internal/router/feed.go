@@ -34,6 +34,7 @@ type feed struct {
 	router                                 *Router
 	fetchQueue, backlogQueue, discardQueue *fairshare.UserQueue
 	watches                                watchSet
+	acknowledgements                       acknowledgementSet
 	// fallbackAddress is the result of the last search, or nil.
 	fallbackAddress atomic.Pointer[string]
 }
@@ -43,6 +44,7 @@ func newFeed(r *Router) *feed {
 		router: r, fetchQueue: fairshare.NewUserQueue(fetchSlotCount, userFetchSlotCount),
 		backlogQueue: fairshare.NewUserQueue(backlogSlotCount, userBacklogSlotCount),
 		discardQueue: fairshare.NewUserQueue(discardSlotCount, userDiscardSlotCount),
+		watches:      watchSet{bufferBudget: fairshare.Budget{Limit: watchBufferBytes, HeadroomDivisor: headroomDivisor}},
 	}
 }
 
@@ -52,27 +54,26 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	if l == nil {
 		return api.ChangesPage{}, errRevoked
 	}
+	if request.PartitionMask != 0 {
+		return api.ChangesPage{}, api.Errorf(api.CodeErr, "a router does not accept MASK; send one command for each partition")
+	}
 	blockContext, cancel := context.WithTimeout(ctx, request.Block)
 	defer cancel()
 	defer context.AfterFunc(f.router.server.GetBlockContext(ctx), cancel)() // The consumer gets an empty page.
 	key := watchKey{l, request.Table, request.Partition}
-	var joined *watch
-	switch {
-	case request.StartsNow || request.Consumer != "":
-		// Only a node can resolve these to a cursor.
-		page, err := f.fetchInSlot(ctx, l, request)
-		if err != nil || len(page.Changes) > 0 || blockContext.Err() != nil {
-			return page, err
+	mayJoinAtOnce := !request.StartsNow && request.Block >= minUnfetchedBlock
+	if mayJoinAtOnce && request.Consumer != "" && request.Partition.Count > 0 && f.watches.coversCursor(key, request.After) {
+		isSaved, err := f.saveCursor(ctx, key, request.Consumer, request.After)
+		if err != nil {
+			return api.ChangesPage{}, err
 		}
-		request.After = page.Next
-		request.StartsNow = false
-		request.Consumer = ""
-		joined = f.joinWatch(key, request.After)
-	case request.Block < minUnfetchedBlock:
-	case f.watches.isEndCursor(key, request.After):
-		joined = f.joinWatch(key, request.After)
-	default:
-		joined = f.watches.joinCoveringWatch(key, request.After)
+		if isSaved {
+			request.Consumer = ""
+		}
+	}
+	var joined *changeWait
+	if mayJoinAtOnce && request.Consumer == "" {
+		joined = f.joinWatch(key, request.After, false)
 	}
 	for ; ; joined = nil {
 		if joined == nil {
@@ -80,13 +81,15 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 			if err == nil {
 				f.watches.recordEndCursor(key, &request, &page)
 			}
-			if len(page.Changes) > 0 || blockContext.Err() != nil || (err != nil && !cursor.IsBehind(err)) {
+			// Only a node can resolve $ and a name to a cursor.
+			mayRepeat := cursor.IsBehind(err) && !request.StartsNow && request.Consumer == ""
+			if len(page.Changes) > 0 || blockContext.Err() != nil || (err != nil && !mayRepeat) {
 				return page, err
 			}
 			fairshare.GetTurn(ctx).Release()
 			if err == nil {
-				request.After = page.Next
-				joined = f.joinWatch(key, request.After)
+				request.After, request.StartsNow, request.Consumer = page.Next, false, ""
+				joined = f.joinWatch(key, request.After, true)
 			}
 		}
 		if joined == nil {
@@ -180,6 +183,15 @@ func newChangesCommand(request *api.ChangesRequest) *relayedCommand {
 	}
 	if partition := request.Partition; partition.Count > 0 {
 		arguments = append(arguments, "PARTITION", strconv.Itoa(partition.Index), strconv.Itoa(partition.Count))
+	}
+	if request.PartitionMask != 0 {
+		arguments = append(arguments, "MASK", strconv.FormatUint(request.PartitionMask, 16))
+	}
+	if request.Acknowledged != nil {
+		arguments = append(arguments, "ACKNOWLEDGE")
+		for offset := range request.GetPartitions().ListOffsets {
+			arguments = append(arguments, request.Acknowledged[offset].String())
+		}
 	}
 	return &relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true}
 }

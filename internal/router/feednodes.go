@@ -11,8 +11,8 @@ import (
 )
 
 // The feed's commands are spread over the active node and the standbys that are as healthy and as near, whether they vote
-// or not. Each router has its own random standbys, so together they use every replica. One table and partition stays with
-// one node, which has therefore applied its consumers' cursors.
+// or not. Each router has its own random standbys, so together they use every replica. One table and group of partitions stays
+// with one node, which has therefore applied its consumers' cursors.
 //
 // The selector leaves a slow active node by a race of probes. A standby that has commands is probed as often, and a late
 // probe sends them to the active node.
@@ -32,7 +32,7 @@ func (s *selector) publishFeedStandbys() {
 // chooseFeedStandby returns the standby for request, or nil for the active node. It uses rendezvous hashing, so a change of
 // the nodes moves few consumers.
 func (p *pool) chooseFeedStandby(request *api.ChangesRequest) (chosen *activeNodeContext) {
-	seed := xxh3.HashStringSeed(request.Table, uint64(request.Partition.Index))
+	seed := xxh3.HashStringSeed(request.Table, uint64(request.Partition.Index/api.PartitionGroupSize))
 	bestScore := xxh3.HashStringSeed(getNodeName(p.getActiveNode()), seed)
 	for _, n := range *p.feedStandbys.Load() {
 		score, period := xxh3.HashStringSeed(getNodeName(n), seed), n.responsivePeriod.Load()

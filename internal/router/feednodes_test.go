@@ -31,7 +31,8 @@ func TestLateProbeMovesOnlyTheConsumersOfItsStandby(t *testing.T) {
 	assignConsumers := func() map[string][]api.ChangesRequest {
 		assigned := map[string][]api.ChangesRequest{}
 		for serial := range 900 {
-			request := api.ChangesRequest{Table: fmt.Sprint("t", serial/30), Partition: api.Partition{Index: serial % 30, Count: 30}}
+			request := api.ChangesRequest{Table: fmt.Sprint("t", serial/8)}
+			request.Partition = api.Partition{Index: serial % 8 * api.PartitionGroupSize, Count: api.MaxPartitionCount}
 			name := "a1"
 			if standby := p.chooseFeedStandby(&request); standby != nil {
 				name = getNodeName(standby.node)

@@ -1,8 +1,8 @@
 package router
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,13 +12,17 @@ import (
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
+// A watch is the router's cursor at the end of the log, for all consumers of one user, table and partition. One blocked
+// command at a node advances the watches of up to api.PartitionGroupSize partitions; see watchgroup.go. So a watch may get
+// changes while its consumer is processing the previous page, and buffers them.
+
 const (
-	// watchBlock is the BLOCK of a watch's commands. Each reply moves its cursor, so the log is not trimmed past it.
-	watchBlock = time.Second
 	// Below minUnfetchedBlock a consumer fetches a page first: its own latest write may reach a watch later.
 	minUnfetchedBlock = 500 * time.Millisecond
-	// endCursorLifetime is how often watchSet.endCursors is emptied.
-	endCursorLifetime = 10 * time.Second
+	// watchLifetime is how long a watch outlasts its last consumer.
+	watchLifetime = 2 * watchBlock
+	// watchBufferBytes bounds the changes of all watches. Each has at most api.SmallPageBytes.
+	watchBufferBytes = 32 << 20
 )
 
 type watchKey struct {
@@ -28,135 +32,218 @@ type watchKey struct {
 	partition api.Partition
 }
 
-// watch waits at a node for the first change after start, for all blocked consumers of one user, table and partition.
+// splitGroup returns the key of the first partition of k's group, and the offset of k from that.
+func (k watchKey) splitGroup() (groupKey watchKey, offset int) {
+	offset = k.partition.Index % api.PartitionGroupSize
+	k.partition.Index -= offset
+	return k, offset
+}
+
+// watch is guarded by watchSet.mutex.
 type watch struct {
-	start api.Position
+	// buffered holds every change in (start, through]. It is empty while a consumer waits. It is also empty while no
+	// command is running, because only a command learns that the table or the user's right is gone.
+	start, through api.Position
+	buffered       []api.Change
+	bufferedBytes  int
+	// wait is nil or has not ended.
+	wait *changeWait
+	// commandCount counts the running commands that select the watch.
+	commandCount int
+	usedAt       time.Time
+}
+
+func (w *watch) hasConsumers() bool { return w.wait != nil && w.wait.consumerCount > 0 }
+
+func (w *watch) isExpired(now time.Time) bool {
+	return !w.hasConsumers() && now.Sub(w.usedAt) >= watchLifetime
+}
+
+// coversCursor reports whether w has passed after, and so proves it to be a valid cursor. w may be nil.
+func (w *watch) coversCursor(after api.Position) bool {
+	return w != nil && (after == w.start || after == w.through ||
+		(w.start.Epoch == w.through.Epoch && w.start.Less(after) && after.Less(w.through)))
+}
+
+func (w *watch) endWait() {
+	if w.wait != nil {
+		close(w.wait.ended)
+		w.wait = nil
+	}
+}
+
+// changeWait is shared by the consumers that are blocked on one watch.
+type changeWait struct {
 	// ended is closed after err and page have been set. page is empty if it was large, so no consumer that waits for
 	// its turn keeps one in memory.
 	ended chan struct{}
 	err   error
 	page  api.ChangesPage
 
-	// watchSet.mutex guards these. The table has no change in (start, idleThrough].
+	// watchSet.mutex guards these. No change lies between a consumer's cursor and idleThrough.
 	idleThrough   api.Position
 	consumerCount int
 }
 
-// watchSet holds the watches that have not ended.
+// watchSet holds the router's watches.
 type watchSet struct {
-	mutex   sync.Mutex
-	watches map[watchKey]*watch
-	// endCursors holds the Next of each key's last page, if that was small and has reached the end of the log. A consumer
-	// that returns with it starts a watch at once, and so needs one command at a node for each page instead of two.
-	endCursors map[watchKey]api.Position
+	bufferBudget fairshare.Budget
+	mutex        sync.Mutex
+	// removeExpiredWatches is scheduled exactly while groups is not nil.
+	groups map[watchKey]*watchGroup
 }
 
-// recordEndCursor takes a page that a node has returned for request.
-func (s *watchSet) recordEndCursor(key watchKey, request *api.ChangesRequest, page *api.ChangesPage) {
-	if len(page.Changes) >= request.Limit || page.EstimateSize() > api.SmallPageBytes {
-		return
+// findWatch requires the mutex.
+func (s *watchSet) findWatch(key watchKey) *watch {
+	groupKey, offset := key.splitGroup()
+	if group := s.groups[groupKey]; group != nil {
+		return group.watches[offset]
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.endCursors == nil {
-		s.endCursors = map[watchKey]api.Position{}
-		time.AfterFunc(endCursorLifetime, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.endCursors = nil
-		})
-	}
-	s.endCursors[key] = page.Next
+	return nil
 }
 
-func (s *watchSet) isEndCursor(key watchKey, after api.Position) bool {
+func (s *watchSet) coversCursor(key watchKey, after api.Position) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	endCursor, exists := s.endCursors[key]
-	return exists && endCursor == after
+	return s.findWatch(key).coversCursor(after)
 }
 
-// joinCoveringWatch returns a watch that has passed after, and so proves it to be a valid cursor, or nil.
-func (s *watchSet) joinCoveringWatch(key watchKey, after api.Position) *watch {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	w := s.watches[key]
-	if w == nil {
-		return nil
+// ensureWatch takes a cursor that a node has returned, and starts key's watch there unless that is in use. It requires
+// the mutex.
+func (s *watchSet) ensureWatch(key watchKey, after api.Position) *watch {
+	if s.groups == nil {
+		s.groups = map[watchKey]*watchGroup{}
+		time.AfterFunc(watchLifetime, s.removeExpiredWatches)
 	}
-	isInOneEpoch := w.start.Epoch == w.idleThrough.Epoch
-	isCovered := after == w.idleThrough || (isInOneEpoch && !after.Less(w.start) && after.Less(w.idleThrough))
-	if !isCovered {
-		return nil
+	groupKey, offset := key.splitGroup()
+	group := s.groups[groupKey]
+	if group == nil {
+		group = &watchGroup{key: groupKey, owner: fairshare.Owner{User: key.login.credentials.user}}
+		s.groups[groupKey] = group
 	}
-	w.consumerCount++
+	w := group.watches[offset]
+	if w == nil || w.commandCount == 0 {
+		w = &watch{start: after, through: after}
+		group.watches[offset] = w
+	} else if !w.hasConsumers() && w.through.Less(after) {
+		s.takeBuffered(group, w)
+		w.start, w.through = after, after
+	}
+	w.usedAt = time.Now()
 	return w
 }
 
-// joinWatch takes a cursor that a node has returned. It returns nil if key's watch has started later.
-func (f *feed) joinWatch(key watchKey, after api.Position) *watch {
-	s := &f.watches
+// recordEndCursor takes a page that a node has returned for request. If that is small and has reached the end of the log,
+// its consumer needs no fetch when it returns.
+func (s *watchSet) recordEndCursor(key watchKey, request *api.ChangesRequest, page *api.ChangesPage) {
+	if len(page.Changes) < request.Limit && page.EstimateSize() <= api.SmallPageBytes {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.ensureWatch(key, page.Next)
+	}
+}
+
+func (s *watchSet) removeExpiredWatches() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	w := s.watches[key]
-	if w == nil {
-		if s.watches == nil {
-			s.watches = map[watchKey]*watch{}
+	now := time.Now()
+	for key, group := range s.groups {
+		for offset, w := range &group.watches {
+			if w != nil && w.commandCount == 0 && w.isExpired(now) {
+				group.watches[offset] = nil
+			}
 		}
-		w = &watch{start: after, idleThrough: after, ended: make(chan struct{})}
-		s.watches[key] = w
-		go f.runWatch(key, w)
+		if group.watches == (groupWatches{}) {
+			delete(s.groups, key)
+		}
+	}
+	if len(s.groups) == 0 {
+		s.groups = nil
+	} else {
+		time.AfterFunc(watchLifetime, s.removeExpiredWatches)
+	}
+}
+
+// addWaiter returns nil if key's watch cannot serve after. isFromNode says that a node has returned that cursor. The
+// caller runs command, unless it is nil.
+func (s *watchSet) addWaiter(key watchKey, after api.Position, isFromNode bool) (wait *changeWait, command *watchCommand) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w := s.findWatch(key)
+	if isFromNode {
+		w = s.ensureWatch(key, after)
+	} else if !w.coversCursor(after) {
+		return nil, nil
 	}
 	if after.Less(w.start) {
-		return nil
+		return nil, nil
 	}
-	w.consumerCount++
-	return w
-}
-
-func (f *feed) runWatch(key watchKey, w *watch) {
-	ctx := fairshare.WithOwner(key.login.ctx, fairshare.Owner{User: key.login.credentials.user})
-	ctx, turn := fairshare.WithTurn(ctx, f.discardQueue)
-	request := api.ChangesRequest{After: w.start, Table: key.table, Partition: key.partition, Limit: api.DefaultPageLimit, Block: watchBlock}
-	for hasEnded := false; !hasEnded; {
-		page, err := f.fetchPage(ctx, key.login, request)
-		turn.Release()
-		if err == nil {
-			f.watches.recordEndCursor(key, &request, &page)
+	groupKey, _ := key.splitGroup()
+	group := s.groups[groupKey]
+	if w.usedAt = time.Now(); !w.hasConsumers() {
+		w.wait = &changeWait{ended: make(chan struct{}), idleThrough: w.through}
+	}
+	wait = w.wait
+	wait.consumerCount++
+	if changes := s.takeBuffered(group, w); len(changes) > 0 {
+		w.start = changes[len(changes)-1].Position
+		if after.Less(w.start) {
+			wait.page, wait.idleThrough = api.ChangesPage{Changes: changes, Next: w.through}, after
+			w.endWait()
 		}
-		hasEnded = f.watches.advanceWatch(key, page, err)
-		request.After = page.Next
 	}
+	if w.commandCount == 0 {
+		command = group.newCommand(func(other *watch) bool { return other.commandCount == 0 })
+	}
+	return wait, command
 }
 
-// advanceWatch takes a reply to the command of key's watch, and reports whether that has ended.
-func (s *watchSet) advanceWatch(key watchKey, page api.ChangesPage, err error) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	w := s.watches[key]
-	switch {
-	case err != nil:
-		w.err = err
+// takeBuffered empties the buffer of w. The caller then moves w.start or w.through.
+func (s *watchSet) takeBuffered(group *watchGroup, w *watch) []api.Change {
+	changes := w.buffered
+	if len(changes) > 0 {
+		s.bufferBudget.Release(group.owner, w.bufferedBytes)
+		w.buffered, w.bufferedBytes = nil, 0
+	}
+	return changes
+}
+
+// advanceWatch takes a page with every change of w's partition from w.through, or earlier, to its Next. It reports false
+// if they are too large for w, whose consumers then fetch them.
+func (s *watchSet) advanceWatch(group *watchGroup, w *watch, page api.ChangesPage) bool {
+	if !w.through.Less(page.Next) {
+		return true
+	}
+	page.Changes = slices.DeleteFunc(page.Changes, func(change api.Change) bool { return !w.through.Less(change.Position) })
+	w.through = page.Next
+	switch size := page.EstimateSize(); {
 	case len(page.Changes) == 0:
-		w.idleThrough = page.Next
-		if w.consumerCount > 0 {
+		if w.wait != nil {
+			w.wait.idleThrough = page.Next
+		}
+	case w.hasConsumers():
+		// The entry before a write is of the same epoch, since each epoch starts with one that is no write.
+		w.wait.idleThrough = page.Changes[0].Position
+		w.wait.idleThrough.Index--
+		if size > api.SmallPageBytes {
 			return false
 		}
+		w.wait.page, w.start = page, page.Next
+		w.endWait()
+	case w.bufferedBytes+size > api.SmallPageBytes || !s.bufferBudget.TryAcquire(group.owner, size, 0):
+		return false
 	default:
-		// The entry before a write is of the same epoch, since each epoch starts with one that is no write.
-		w.idleThrough = page.Changes[0].Position
-		w.idleThrough.Index--
-		if page.EstimateSize() <= api.SmallPageBytes {
-			w.page = page
+		for _, change := range page.Changes {
+			change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value) // They alias the whole reply.
+			w.buffered = append(w.buffered, change)
 		}
+		w.bufferedBytes += size
 	}
-	delete(s.watches, key)
-	close(w.ended)
 	return true
 }
 
 // waitForPage leaves w when it or ctx ends. After an empty page, the consumer fetches from its Next.
-func (s *watchSet) waitForPage(ctx context.Context, w *watch, request api.ChangesRequest) (api.ChangesPage, error) {
+func (s *watchSet) waitForPage(ctx context.Context, w *changeWait, request api.ChangesRequest) (api.ChangesPage, error) {
 	select {
 	case <-w.ended:
 	case <-ctx.Done():
@@ -165,9 +252,8 @@ func (s *watchSet) waitForPage(ctx context.Context, w *watch, request api.Change
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	w.consumerCount--
-	if failure, _ := errors.AsType[*api.Error](w.err); failure != nil && failure.Code == api.CodeErr &&
-		w.idleThrough.Less(request.After) {
-		return api.ChangesPage{Next: request.After}, nil // The error is of an earlier cursor, perhaps of a dropped table.
+	if isCursorError(w.err) && w.idleThrough.Less(request.After) {
+		return api.ChangesPage{Next: request.After}, nil
 	}
 	if request.After.Less(w.idleThrough) {
 		request.After = w.idleThrough

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
@@ -283,7 +284,7 @@ func TestPartitionsKeepEachKeysOrderAcrossAFailoverAndARestart(t *testing.T) {
 }
 
 func TestRouterSpreadsPartitionsAndLeavesEachFrozenReplica(t *testing.T) {
-	const partitionCount = 32
+	const partitionCount, keyCount = api.MaxPartitionCount, 320 // Each group of partitions has one node.
 	f := startFixture(t, devcluster.Options{RouterCount: 1})
 	leader, replicas := f.listNodes()
 	f.database = clustertest.NewClient(t, client.Options{Addresses: []string{leader.ClientAddress}})
@@ -307,8 +308,8 @@ func TestRouterSpreadsPartitionsAndLeavesEachFrozenReplica(t *testing.T) {
 			return f.getPageCount(replicas[0]) > before[0] && f.getPageCount(replicas[1]) > before[1]
 		})
 		require.NoError(t, f.InjectFault("pause", replica.Name))
-		f.putKeys(replica.Name, partitionCount)
-		f.waitUntil("every change has arrived", func() bool { return changeCount.Load() == int64((round+1)*10*partitionCount) })
+		f.putKeys(replica.Name, keyCount/10)
+		f.waitUntil("every change has arrived", func() bool { return changeCount.Load() == int64((round+1)*keyCount) })
 		require.NoError(t, f.InjectFault("resume", replica.Name))
 	}
 }

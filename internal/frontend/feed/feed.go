@@ -132,6 +132,9 @@ func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 }
 
 func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	if request.Acknowledged != nil {
+		return api.ChangesPage{Next: request.After}, f.advancePartitions(ctx, &request)
+	}
 	blockDeadline := time.Now().Add(request.Block)
 	var err error
 	if request.After, err = f.findStart(ctx, &request); err != nil {
@@ -207,7 +210,7 @@ func (r *pageReader) waitForChanges(ctx context.Context, deadline time.Time) (er
 	defer cancel()
 	for isLast := false; !isLast && err == nil && len(r.page.Changes) == 0; {
 		isLast = blockContext.Err() != nil
-		wait := r.joinWait(waitKey{r.request.Table, r.request.Partition})
+		wait := r.joinWait(waitKey{r.request.Table, r.request.GetPartitions()})
 		err = r.readApplied(ctx)
 		var endedAt api.Position
 		if !isLast && err == nil && len(r.page.Changes) == 0 {

@@ -141,7 +141,7 @@ func (r *pageReader) skipTrimmed() error {
 
 // addChunk adds whole entries of c, up to appliedIndex, and reports whether the page can continue with the next chunk.
 func (r *pageReader) addChunk(tables *tableIndex, c *chunk, appliedIndex uint64) (bool, error) {
-	afterIndex, partition := r.page.Next.Index, r.request.Partition
+	afterIndex, partitions := r.page.Next.Index, r.request.GetPartitions()
 	// If the control state lags the log, a later read names the table.
 	end := api.Position{Epoch: c.last.Epoch, Index: min(appliedIndex, c.findLastNamedIndex(afterIndex, tables.NextTable))}
 	if end.Index == afterIndex || !tables.History.Contains(end) {
@@ -149,7 +149,7 @@ func (r *pageReader) addChunk(tables *tableIndex, c *chunk, appliedIndex uint64)
 	}
 	selected := make([]*effectiveWrite, 0, 8)
 	for _, reference := range c.listReferences(tables.findTableID(r.request.Table), afterIndex, end.Index) {
-		if !partition.ContainsHash(reference.keyHash) || tables.clientTableNames[reference.table] == "" {
+		if !partitions.ContainsHash(reference.keyHash) || tables.clientTableNames[reference.table] == "" {
 			continue
 		}
 		write := &c.writes[reference.offset]

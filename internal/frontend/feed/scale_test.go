@@ -21,10 +21,19 @@ import (
 )
 
 func isInPartition(key []byte, partition api.Partition) bool {
-	return partition.ContainsHash(api.ComputeKeyHash(key))
+	return api.ComputePartitionIndex(api.ComputeKeyHash(key), partition.Count) == partition.Index
 }
 
 // findKey returns a key of partition.
+func isSelected(key []byte, request *api.ChangesRequest) bool {
+	for offset := range request.GetPartitions().ListOffsets {
+		if isInPartition(key, api.Partition{Index: request.Partition.Index + offset, Count: request.Partition.Count}) {
+			return true
+		}
+	}
+	return false
+}
+
 func findKey(partition api.Partition) string {
 	for serial := 0; ; serial++ {
 		if key := fmt.Sprint("k", serial); isInPartition([]byte(key), partition) {
@@ -85,10 +94,11 @@ func TestEveryConsumerGetsExactlyItsChanges(t *testing.T) {
 				}
 				if count := []int{0, 1, 3, 16}[random.IntN(4)]; count > 0 {
 					request.Partition = api.Partition{Index: random.IntN(count), Count: count}
+					request.PartitionMask = random.Uint64N(1<<(count-request.Partition.Index)) * random.Uint64N(2)
 				}
 				var expected, actual []string
 				for _, write := range committed {
-					if (request.Table == "" || request.Table == write.table) && isInPartition(write.key, request.Partition) {
+					if (request.Table == "" || request.Table == write.table) && isSelected(write.key, &request) {
 						expected = append(expected, write.text)
 					}
 				}

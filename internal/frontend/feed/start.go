@@ -97,25 +97,50 @@ func (f *Feed) waitUntilApplied(
 	}
 }
 
+// checkSavable returns nil once the node has applied position. Only such a position is saved, because no failover can
+// remove it from the history.
+func (f *Feed) checkSavable(ctx context.Context, tableName string, position api.Position) error {
+	tables := f.getTables()
+	if err := tables.checkTable(tableName); err != nil {
+		return err
+	}
+	if err := f.checkNotForeign(ctx, tables.State, position); err != nil {
+		return err
+	}
+	history, err := f.waitUntilApplied(ctx, position, applyTimeout)
+	if err == nil && !history.Contains(position) {
+		return newHistoryError(position)
+	}
+	return err
+}
+
+func newConsumer(ctx context.Context, request *api.ChangesRequest) consumers.Consumer {
+	return consumers.Consumer{
+		Name: request.Consumer, User: fairshare.GetOwner(ctx).User, Table: request.Table,
+		PartitionIndex: request.Partition.Index, PartitionCount: request.Partition.Count,
+	}
+}
+
+// advancePartitions saves request.Acknowledged.
+func (f *Feed) advancePartitions(ctx context.Context, request *api.ChangesRequest) error {
+	var updates []consumers.Consumer
+	for offset := range request.GetPartitions().ListOffsets {
+		update, position := newConsumer(ctx, request), request.Acknowledged[offset]
+		if err := f.checkSavable(ctx, request.Table, position); err != nil {
+			return err
+		}
+		update.PartitionIndex, update.Cursor = update.PartitionIndex+offset, f.newCursor(ctx, position)
+		updates = append(updates, update)
+	}
+	return f.consumers.AdvancePartitions(ctx, updates)
+}
+
 // advanceConsumer saves request.After as the cursor of request.Consumer, unless the saved one is later.
 func (f *Feed) advanceConsumer(ctx context.Context, request *api.ChangesRequest) (api.Position, error) {
-	tables := f.getTables()
-	if err := tables.checkTable(request.Table); err != nil {
+	if err := f.checkSavable(ctx, request.Table, request.After); err != nil {
 		return api.Position{}, err
 	}
-	if err := f.checkNotForeign(ctx, tables.State, request.After); err != nil {
-		return api.Position{}, err
-	}
-	// Only an applied position is saved, because no failover can remove that from the history.
-	history, err := f.waitUntilApplied(ctx, request.After, applyTimeout)
-	if err != nil {
-		return api.Position{}, err
-	}
-	if !history.Contains(request.After) {
-		return api.Position{}, newHistoryError(request.After)
-	}
-	update := consumers.Consumer{Name: request.Consumer, User: fairshare.GetOwner(ctx).User, Table: request.Table}
-	update.PartitionIndex, update.PartitionCount = request.Partition.Index, request.Partition.Count
+	update := newConsumer(ctx, request)
 	update.Cursor = f.newCursor(ctx, request.After)
 	position, err := f.consumers.AdvanceCursor(ctx, update, func() (consumers.Cursor, error) {
 		findPosition := f.findOldestPosition

@@ -16,8 +16,8 @@ import (
 
 type waitKey struct {
 	// table is empty for every table.
-	table     string
-	partition api.Partition
+	table      string
+	partitions api.PartitionSet
 }
 
 // changeWait lasts until its key selects a write, the control state can name more epochs or tables, or
@@ -101,7 +101,7 @@ func (f *Feed) checkWaits() {
 		}
 		hasNewNames := state.NextTable != wait.state.NextTable || len(state.History) != len(wait.state.History)
 		mayHaveWrite := f.isTableWritten(wait) &&
-			(key.partition.Count == 0 || !wait.isIdleIn(chunks, key.partition, applied.Index))
+			(key.partitions.First.Count == 0 || !wait.isIdleIn(chunks, key.partitions, applied.Index))
 		if wait.consumerCount == 0 || hasNewNames || mayHaveWrite {
 			wait.endedAt = applied
 			set.endWait(key)
@@ -130,7 +130,7 @@ func (f *Feed) findUncheckedIndex(appliedIndex uint64) uint64 {
 	defer f.waitSet.mutex.Unlock()
 	index := appliedIndex
 	for key, wait := range f.waitSet.waits {
-		if key.partition.Count > 0 && wait.idleThrough.Index < index && f.isTableWritten(wait) {
+		if key.partitions.First.Count > 0 && wait.idleThrough.Index < index && f.isTableWritten(wait) {
 			index = wait.idleThrough.Index
 		}
 	}
@@ -156,14 +156,14 @@ func (f *Feed) loadLiveChunks(afterIndex, lastIndex uint64) (chunks []*chunk) {
 	return chunks
 }
 
-// isIdleIn reports whether chunks, which end at or after lastIndex, prove that w's table has no write in partition from
+// isIdleIn reports whether chunks, which end at or after lastIndex, prove that w's table has no write in partitions from
 // idleThrough to lastIndex.
-func (w *changeWait) isIdleIn(chunks []*chunk, partition api.Partition, lastIndex uint64) bool {
+func (w *changeWait) isIdleIn(chunks []*chunk, partitions api.PartitionSet, lastIndex uint64) bool {
 	afterIndex := w.idleThrough.Index
 	if afterIndex == lastIndex {
 		return true
 	}
-	isSelected := func(reference writeReference) bool { return partition.ContainsHash(reference.keyHash) }
+	isSelected := func(reference writeReference) bool { return partitions.ContainsHash(reference.keyHash) }
 	hasWrite := func(c *chunk) bool {
 		return c.last.Index > afterIndex && slices.ContainsFunc(c.listReferences(w.table, afterIndex, lastIndex), isSelected)
 	}

@@ -3,6 +3,8 @@ package respserver
 import (
 	"bytes"
 	"context"
+	"math/bits"
+	"strconv"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -17,6 +19,30 @@ const maxLibraryBlock = 2 * time.Second
 // commands of Redis, so it gets an empty page where it would report an I/O timeout.
 func hasDefaultReplyTimeout(libraryName []byte) bool {
 	return bytes.HasPrefix(libraryName, []byte("go-redis"))
+}
+
+// parsePartitionGroup reads what a router adds to PARTITION: [MASK bits [ACKNOWLEDGE position ...]].
+func parsePartitionGroup(p *argumentParser, request *api.ChangesRequest) {
+	if !p.acceptOption("MASK") {
+		return
+	}
+	text := p.readBytes("mask")
+	mask, err := strconv.ParseUint(string(text), 16, 64)
+	if maxBitCount := request.Partition.Count - request.Partition.Index; err != nil || mask == 0 || bits.Len64(mask) > maxBitCount {
+		p.fail("invalid partition mask %.32q: expected 1 to %d bits in hexadecimal", text, min(maxBitCount, api.PartitionGroupSize))
+	}
+	request.PartitionMask = mask
+	if !p.acceptOption("ACKNOWLEDGE") {
+		return
+	}
+	request.Acknowledged = new([api.PartitionGroupSize]api.Position)
+	for offset := range request.GetPartitions().ListOffsets {
+		position := p.readPosition("acknowledged position")
+		if position.Index == 0 || request.After.Less(position) {
+			p.fail("acknowledged position %v is 0:0, or follows the command's position %v", position, request.After)
+		}
+		request.Acknowledged[offset] = position
+	}
 }
 
 func runChanges(d *dispatcher, access service.Access, _ [][]byte) ([]byte, error) {

@@ -218,9 +218,13 @@ func parseChanges(p *argumentParser) api.ChangesRequest {
 			if err := request.Partition.Validate(); err != nil {
 				p.fail("CHANGES: %w", err)
 			}
+			parsePartitionGroup(p, &request)
 		case p.acceptOption("BLOCK"):
 			request.Block = readMilliseconds(p, "BLOCK")
 		case !acceptLimit(p, &request.Limit):
+			if request.PartitionMask != 0 && (request.Consumer == "") != (request.Acknowledged == nil) {
+				p.fail("CHANGES: with MASK, CONSUMER and ACKNOWLEDGE need each other")
+			}
 			return request
 		}
 	}

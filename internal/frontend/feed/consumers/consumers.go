@@ -64,6 +64,7 @@ type Registry struct {
 	cluster Cluster
 	// creationSlot serializes this node's creations, which would otherwise conflict on creationKey.
 	creationSlot chan struct{}
+	rowCache     rowCache
 }
 
 // NewRegistry returns a Registry.
@@ -129,13 +130,8 @@ func (r *Registry) updateConsumer(ctx context.Context, stored, update *Consumer)
 	if err != nil {
 		return api.Position{}, err
 	}
-	if stored.Table != update.Table {
-		return api.Position{}, fmt.Errorf("consumer %q follows %s, but the request selects %s",
-			stored.Name, describeTable(stored.Table), describeTable(update.Table))
-	}
-	if stored.PartitionCount != update.PartitionCount {
-		return api.Position{}, fmt.Errorf("consumer %q has %s, but the request has %s; use another name, or drop the consumer",
-			stored.Name, describePartitions(stored.PartitionCount), describePartitions(update.PartitionCount))
+	if err := stored.checkSelection(update); err != nil {
+		return api.Position{}, err
 	}
 	if stored.PartitionCount > 0 {
 		return r.updatePartition(ctx, stored, update)
@@ -146,6 +142,19 @@ func (r *Registry) updateConsumer(ctx context.Context, stored, update *Consumer)
 	stored.Cursor = update.Cursor
 	r.adoptConsumer(stored, update.User)
 	return stored.Position, r.commitOperations(ctx, update.User, stored.newPut())
+}
+
+// checkSelection returns an error unless update has the table and the partition count of c.
+func (c *Consumer) checkSelection(update *Consumer) error {
+	if c.Table != update.Table {
+		return fmt.Errorf("consumer %q follows %s, but the request selects %s",
+			c.Name, describeTable(c.Table), describeTable(update.Table))
+	}
+	if c.PartitionCount != update.PartitionCount {
+		return fmt.Errorf("consumer %q has %s, but the request has %s; use another name, or drop the consumer",
+			c.Name, describePartitions(c.PartitionCount), describePartitions(update.PartitionCount))
+	}
+	return nil
 }
 
 // adoptConsumer makes user the owner of stored if its own does not exist, and reports whether that is a change.

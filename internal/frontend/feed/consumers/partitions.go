@@ -54,6 +54,7 @@ func (r *Registry) updatePartition(ctx context.Context, stored, update *Consumer
 	if r.adoptConsumer(stored, update.User) {
 		guard = stored.newPut()
 	}
+	defer r.rowCache.removeRows(key)
 	put := newPartitionPut(stored.Name, update.PartitionIndex, cursor, row.Version)
 	return cursor.Position, r.commitOperations(ctx, update.User, guard, put)
 }

@@ -47,10 +47,12 @@ func decodeConsumer(name string, value []byte, rowVersion api.Position) (*Consum
 }
 
 func (r *Registry) commitOperations(ctx context.Context, user string, operations ...api.Operation) error {
-	_, err := r.cluster.Execute(ctx, &api.Request{
-		Kind: api.KindWrite, User: user, Operations: operations, Fingerprint: api.ComputeFingerprint(operations),
-	})
+	_, err := r.cluster.Execute(ctx, newWriteRequest(user, operations))
 	return err
+}
+
+func newWriteRequest(user string, operations []api.Operation) *api.Request {
+	return &api.Request{Kind: api.KindWrite, User: user, Operations: operations, Fingerprint: api.ComputeFingerprint(operations)}
 }
 
 // hasTable is false only if the leader's control state lacks the table too.
