@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures what read replicas cost and give. The quorate in PATH is the server and the generator.
 #   writes: 9+1 nodes without and with 21 read replicas, three of them paused, alternately.
-#   reads:  STALE reads on 1 to READ_REPLICA_COUNT read replicas, each on one core of REPLICA_CORES.
+#   reads:  STALE reads on 1, 2, 4 and up to READ_REPLICA_COUNT read replicas, each on one core of REPLICA_CORES.
 # VOTER_CORES has the voters and the generators, and REPLICA_CORES, a list with commas, the read replicas.
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 writes|reads WORK_DIRECTORY" >&2; exit 2; }
@@ -66,7 +66,7 @@ run_reads() {
   mapfile -t voter_stats < <(list_field data pid | sed 's,$,/stat,')
   IFS=, read -ra cores <<<"$REPLICA_CORES"
   for i in "${!pids[@]}"; do taskset -acp "${cores[i % ${#cores[@]}]}" "${pids[i]}" >/dev/null; done
-  for ((count = 1; count <= READ_REPLICA_COUNT; count++)); do
+  for ((count = 1; count <= READ_REPLICA_COUNT; count *= 2)); do
     local stats=("${pids[@]/%//stat}") generators=() start_micros=${EPOCHREALTIME/./}
     local start_ticks start_voter_ticks
     start_ticks=$(read_cpu_ticks "${stats[@]::count}") start_voter_ticks=$(read_cpu_ticks "${voter_stats[@]}")
