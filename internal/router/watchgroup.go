@@ -9,7 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
-// A command costs a node and a router about 30 times as much as one more change in its reply. So the watches of a group
+// A command costs a node and a router many times as much as one more change in its reply. So the watches of a group
 // of partitions share their commands, and the router divides each reply. A command selects only the partitions that have a
 // watch here, so more routers do not multiply the traffic. See journal/feed-partition-groups.md.
 //
@@ -106,7 +106,7 @@ func (s *watchSet) finishCommand(command *watchCommand, page api.ChangesPage, er
 		if err == nil && s.advanceWatch(group, w, api.ChangesPage{Changes: divided[offset], Next: page.Next}) {
 			continue
 		}
-		if w.wait != nil && !(isCursorError(err) && command.request.After.Less(w.through)) {
+		if w.wait != nil && (!isCursorError(err) || command.request.After == w.through) {
 			w.wait.err = err
 		}
 		w.endWait()

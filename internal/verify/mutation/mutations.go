@@ -20,6 +20,9 @@ var mutations = []mutation{
 	forceCondition("reports_mask_tables", "metadata/auth/visibility.go", "!v.HidesTable(AllTables)"),
 	{"hot_keys_need_admin", "node/admin/admin.go", "newClusterOperation((*call).listHotKeys)", "newOperation((*call).listHotKeys)"},
 	{"slow_writes_omit_rows", "api/slowwrites.go", "request.Rows = nil", ""},
+	// The feed's groups of partitions.
+	disableCondition("watch_starts_at_earliest_cursor", "router/watchgroup.go", "w.through.Less(request.After)"),
+	{"idle_watch_drops_its_buffer", "router/watchgroup.go", "w != nil && w.commandCount == 0 && len(", "w != nil && false && len("},
 	// Routers' sessions.
 	disableCondition("token_is_verified", "metadata/auth/token.go", "!hmac.Equal(token, IssueToken(state, identity, password))"),
 	{"unknown_session_is_denied", "frontend/linkserver/sessions.go", `request.Author = "", auth.DeniedCredential, nil`, `request.Author = "", 0, nil`},
