@@ -1,12 +1,15 @@
 package feed_test
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -23,7 +26,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
@@ -92,13 +97,10 @@ func BenchmarkConsumers(b *testing.B) {
 	}
 	var behindChangeCount atomic.Int64
 	for index := range *behindCount {
+		address := cluster.GetManifest().Routers[index%len(databases)].ClientAddress
 		consumers.Go(func() {
-			for query := (client.ChangesQuery{Table: fmt.Sprint("t", index%*tableCount)}); ctx.Err() == nil; {
-				page, _ := databases[index%len(databases)].GetChanges(ctx, query) // An error starts it again too.
-				behindChangeCount.Add(int64(len(page.Changes)))
-				if query.After = page.Next; len(page.Changes) < 1000 {
-					query.After = client.Position{}
-				}
+			if err := rereadLog(ctx, address, fmt.Sprint("t", index%*tableCount), &behindChangeCount); ctx.Err() == nil {
+				b.Error(err)
 			}
 		})
 	}
@@ -131,6 +133,34 @@ func BenchmarkConsumers(b *testing.B) {
 	}
 	b.ReportMetric(float64(behindChangeCount.Load())/time.Since(startTime).Seconds(), "behind-changes/s")
 	b.ReportMetric(float64(pageCount.Load())/duration.Seconds(), "pages/s")
+}
+
+// rereadLog reads the changes of table from the start of the log again and again. It only scans the replies' lines: if it
+// decoded them, the measured clients would wait for this process's garbage collector.
+func rereadLog(ctx context.Context, address, table string, changeCount *atomic.Int64) error {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	lines := bufio.NewScanner(socket)
+	lines.Buffer(make([]byte, 64<<10), *valueBytes+64<<10)
+	for after := "0:0"; lines.Err() == nil; {
+		if _, err := socket.Write(resp.AppendCommand(nil, "CHANGES", after, "TABLE", table)); err != nil {
+			return err
+		}
+		count := 0
+		for lines.Scan() && string(lines.Bytes()) != "next" && !bytes.HasPrefix(lines.Bytes(), []byte("-")) {
+			if string(lines.Bytes()) == "position" {
+				count++
+			}
+		}
+		changeCount.Add(int64(count))
+		if after = "0:0"; lines.Text() == "next" && lines.Scan() && lines.Scan() && count >= api.DefaultPageLimit {
+			after = lines.Text()
+		}
+	}
+	return lines.Err()
 }
 
 // reportCPUTimes reports the cores that the nodes, the routers and the benchmark itself use during the next duration.
