@@ -26,7 +26,7 @@ const quickSeedCount = 100
 // testedPackages have the directed tests of the protocol. They are under internal/, and the slowest is last.
 var testedPackages = []string{
 	"metadata", "metadata/auth", "gateway", "frontend/linkserver", "node/repair", "engine", "engine/commit", "engine/merge", "engine/replication",
-	"engine/txn", "node/admin", "control", "storage/archive", "verify/sim",
+	"engine/txn", "node/admin", "router", "control", "storage/archive", "verify/sim",
 }
 
 // Runner searches for a check that fails on each mutation.
