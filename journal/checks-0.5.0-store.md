@@ -65,7 +65,7 @@ That is after the slow tests that select their own format stopped running a seco
 
 ## Left
 
-- A replica at 93% of 400 MiB maps its next filter of 26 MiB at once, and reached 406 MiB before it paused. A control group of that size would have killed it. From about 1 GiB on, the step fits by calculation.
+- A replica at 93% of 400 MiB maps its next filter of 26 MiB at once, and reached 406 MiB before it paused. A control group of that size would have killed it. From about 1 GiB on, the step fits by calculation. [It has since been bounded](dense-indexes.md#allocations-that-passed-the-limit), and a smaller control group gets a warning.
 - An expired filter is unmapped by the next garbage collection, which takes up to two minutes on an idle node.
 - Only the setting `memory` has the minimum of 400 MiB; a smaller control group is accepted without a warning. The smallest size in the documents of 0.4.0 is 900 MiB.
 - Not tried: power losses on real processes, intents during a conversion, and any store above 1.6 GB.

@@ -30,3 +30,5 @@ The larger budget also has more page cache and heap, so these two runs do not is
 
 Rows of ten times the memory need 40% of it for their indexes, at 18 bytes for a row of 450. The budget gives them 23% up to 8 GiB, and 56% at 32 GiB. So Tervola's nodes have the room,
 and every node that fits these machines' disks lacks it. Not tried yet: letting the indexes take the shares of the write buffer and the caches once they are full, a denser slot, and reading a batch's rows without a slot in parallel.
+
+[Denser indexes](dense-indexes.md) have since made that room.
