@@ -8,12 +8,12 @@ Unless stated, figures are from one 32-core machine that ran nothing else, with 
 
 ## Where the time went
 
-For each write, the workload changes about 1.8 index entries, parses 0.5 documents, and returns 2 rows to queries. A profile of the leader at 58,800/s had 6.3 cores:
+For each write, the workload changes about 2.2 index entries, parses 0.5 documents, and returns 2 rows to queries. A profile of the leader at 58,800/s had 6.3 cores:
 
 | Part | Cores | Cause |
 |---|---|---|
 | Queries, in workers | 2.4 | 400 µs each. About 80 were binary searches in some 30 sorted runs of the write buffer, with two cache misses for each probe. Another 90 were Pebble's seek, and 130 the 20 rows |
-| The loop | 0.8, and so the limit | About 40% was the B-tree of pending index entries: 3 µs for each entry, nearly all of it cache misses on keys that another core had written |
+| The loop | 0.8, and so the limit | About 40% was the B-tree of pending index entries: 2.5 µs for each entry, nearly all of it cache misses on keys that another core had written |
 | Preparation | 0.85 | 25 µs for each document: decompression, validation, lookups and compression |
 
 Three guesses were wrong. Uniqueness checks did not reach Pebble, because the row filter answers them. A row was already decompressed and parsed once for all indexes. And unchanged entries were not rewritten.
@@ -21,17 +21,18 @@ The stage `prefetch` had 31 ms because it includes a batch's wait for the loop, 
 
 ## Changes
 
-| Step, each on top of the previous | Served of 90,000/s | Loop, µs per write | Outside the generators, µs per write |
+| Step, each on top of the previous | Served of 90,000/s | The loop's CPU, µs per write | Outside the generators, µs per write |
 |---|---|---|---|
-| Before | 58,800 | about 14 | 342 |
+| Before | 58,800 | about 13 | 342 |
 | The write buffer sorts each table by itself. Index entries enter a tree with inline prefixes only for a query. Batched reads and the join prefetch their cache lines | 77,700 | 9.3 | 288 |
 | A query scans an array of prefixes instead. The row filter omits non-unique indexes. The census skips them, and the main job's own gains are included | 84,500 | 9.7 | 272 |
 
-The steps were not run one by one at this size, but the profiles separate them.
+**The target is missed.** At 70,000/s the last step served everything, with a median of 4.9 ms and a p99 of 32. Two later changes, the denser array and the kept orders, have not been run at this size.
+The changes were not run one by one, but the profiles separate them.
 
 | Change | Its own effect |
 |---|---|
-| An order for each table | A query's range took 280 µs before and about 125 after. The background sort also skips the tables that nobody scans |
+| An order for each table | A query's range took about 250 µs before and 125 after. The background sort also skips the tables that nobody scans |
 | A tree only for a query | The tree's share of the loop fell from 40% to 25%. It stayed that high because a backlog exceeded the bound of 8,192 unsorted keys, and so prolonged itself. Lost |
 | A scan of prefixes | The tree left the profile. In a backlog the scans took a fifth of the loop instead, at 32 bytes for each key, so they now read an array of 8 |
 | Recent orders are kept | At 70,000/s the p99 was 32 ms, with 31 in `prefetch`, while the loop was not late. By the code, a scan whose state was one batch older than another's could sort a merged run of 128,000 records again. That is fixed, and has a test |
@@ -45,10 +46,10 @@ A hash of the first field instead of the scan was not built: the usual first fie
 | At 90,000 writes/s | Least CPU that this design needs, µs per write | How it is counted | Measured at 84,500/s |
 |---|---|---|---|
 | The main job's path | 150 | As measured for it | |
-| Index entries on nine nodes | 32 | 1.8 entries, 9 times, at 2 µs for the buffer, the sort, the flush and three rewrites | A replica takes 15 instead of about 7 |
+| Index entries on nine nodes | 40 | 2.2 entries, 9 times, at 2 µs for the buffer, the sort, the flush and three rewrites | A replica takes 15 instead of about 7 |
 | Documents | 8 | 0.5 documents at 15 µs | 12 |
 | Queries | 18 | 2 rows at 2 µs to read and 4 to decompress and send, and 0.1 seeks at 60 | 21 on the leader, and 12 on the routers |
-| Total | 208, or 19 cores | | 272 |
+| Total | 216, or 19 cores | | 272 |
 
 The generators take about 40 µs more. So the measured cost is 1.3 times that count, but it needs 28 of the 32 virtual cores, where the main job needs about 18. **One machine leaves too little slack for the p99**, because nine nodes compact the same entries on it.
 Separate machines do not share that cost. There the limit is the leader's loop.
