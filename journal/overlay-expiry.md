@@ -27,3 +27,25 @@ A pending write also shrank from 704 to 640 bytes, and a transaction needs one a
 | `PREFETCHT1`; prefetching the ring; leaving the batch's arrays to the hardware | No gain |
 
 The wrong guess was that a miss which is prefetched is free. The prefetch instructions themselves are the largest item of the profile, at about 10 ns a line, because a core has a limited number of misses in flight. Only fewer lines help.
+
+## The whole cluster
+
+Three nodes and six routers on tmpfs, on a 32-core machine that ran nothing else. `bench --keys 300000 --connections 600 --processes 6 --pipeline 16 --duration 8s`, alternated. The loop was always busy.
+
+| | 1,000 writes/s | Steal |
+|---|---|---|
+| Before | 294, 314, 332 | 0.5%, 9.5%, 5.5% |
+| After, with [reads by received frames](reads-by-frames.md#a-frame-counts-on-receipt) | 398, 338, 316 | 0.3%, 5%, 7.6% |
+
+**These runs do not establish a gain.** At equal steal it is about 2%, and the first run had a stall of 200 ms. In profiles, a pass took 2.3 µs a write at 398,000/s, against 2.4 at 374,000/s on an earlier machine.
+The aims of 500,000 writes/s and 2 µs are **missed**.
+
+## What stands in the way
+
+At 398,000/s the sequencer takes 1.5 of the 2.3 µs, the tracker 0.24, and the replies 0.18. The eviction no longer shows. A write still touches about 40 lines that another core has written, and the work between them is spread over some 60 functions.
+The machine had 24 of its 32 cores busy, so 500,000/s would need 30.
+
+Two designs could halve the loop's time, and neither was built:
+
+- **Validation instead of evaluation.** Preparation would complete the entry, and the loop would read one line of hashes for each request, and evaluate only those that hit the overlay. By estimate, a third of the booking writes hit it.
+- **The tracker and the replies on a second thread.** The sequencer reads each write's state and adds its dependents, so both would need a protocol that the simulator can drive.

@@ -54,7 +54,16 @@ It goes to all if the last one is unanswered or took over 1 ms, and is repeated 
 | 30; 3,000 | 90 | 41 | 21 |
 | 30; 10,000 | 15 | 14.8 | 7.6 |
 
-Those are from the simulator. Without the spare, each stall of one recipient would delay reads by 1 to 2 ms; that was not built. If two recipients fail together, one read waits 2 ms, and the next query has other recipients.
+On real processes a read now costs about as much as a write, and **not less**. Nine nodes and a router had four cores of a shared machine; the figures are the leader's µs for each request, in two alternated runs.
+
+| Requests/s | Write, before | Read, before | Write, now | Read, now |
+|---|---|---|---|---|
+| 3,000 | 285, 285 | 340, 298 | 293, 291 | 301, 314 |
+| 10,000 | 80, 67 | 100, 98 | 82, 82 | 84, 90 |
+
+The reads took half as long as the writes, so fewer of them shared a round. Those cores were also saturated, which probably made many queries go to all members.
+
+The messages are from the simulator. Without the spare, each stall of one recipient would delay reads by 1 to 2 ms; that was not built. If two recipients fail together, one read waits 2 ms, and the next query has other recipients.
 
 ## A frame counts on receipt
 
@@ -63,6 +72,6 @@ The proof needs only that the replica has reported the frame before its seal, an
 
 "Safe" became "its receivers meet a log grant". A successor must cover that grant, so one of them has sealed its log by then, and a node reports nothing after its seal.
 
-In the simulator, with nine nodes, syncs of 1 ms on average and 10,000 writes/s, a read's mean latency fell from 2.65 to 1.30 ms, while a write under `majority` takes 2.9. On tmpfs a sync is free, and no gain is expected.
+In the simulator, with nine nodes, syncs of 1 ms on average and 10,000 writes/s, a read's mean latency fell from 2.65 to 1.30 ms, while a write under `majority` takes 2.9. On tmpfs a sync is free, and the main job's reads took 3.7 ms before and 3.8 after. It was not measured on a disk.
 
 `TestReadWaitsForAConfirmationOfTheEpoch` had withheld the frames' confirmations by stalling the disks. It now drops the replication messages, and releases the read while the disks stay stalled.

@@ -1,0 +1,42 @@
+# Where a healthy write waits, and puts against Valkey
+
+All figures are from 32-core machines that ran nothing else. Times are in ms.
+
+## The main job
+
+Nine nodes and six routers on tmpfs, 60,000 connections, 90,000 writes/s, 300,000 bookings, 8 s. Two runs had a p50 of 4.9 and a p99 of 13.6 and 13.4, before and after [the overlay's](overlay-expiry.md) and [the reads'](reads-by-frames.md) changes.
+Two more runs before those changes had 7.2 and 32, and 6.1 and 28; each was the first of its kind on its machine, and neither was diagnosed. The aims of 4 and 10 are **missed**.
+
+| Stage | Mean | Mean in the slowest 1%, in both runs |
+|---|---|---|
+| The generator's `scheduling` | 0.19 | 0.4, 0.4 |
+| `earlier_requests` | 0.76 | 5.8, 4.9 |
+| The router: `gateway_queue`, `send`, `reply_queue` and `remainder` | 1.96 | 3.4, 4.1 |
+| `network` | 0.58 | 1.4, 1.3 |
+| The leader: `leader_inbox`, `prefetch` and `sequence` | 0.38 | 0.8, 1.2 |
+| `frame` | 0.25 | 0.4, 0.8 |
+| The replicas: `majority` and `rule` | 1.47 | 3.8, 3.2 |
+
+**`earlier_requests` is no queue.** The guess was that a request waits for unrelated ones of its link or batch. But the generator times that stage, and it is the amendment's own `GET`: a fifth of the writes, times a read of 3.8 ms.
+The slowest 1% are mostly amendments, so every stage of the router and the network counts twice there. On the leader, only a connection's own requests are ordered, and `prefetch`, which includes that wait, is 0.05.
+
+**What the leader could still save** is about 0.5 ms, by estimate. Its loop is 75% busy even at this rate, because of the passes' fixed costs and the sends, so a batch waits about 0.15 ms for it. `network` holds the wakeups of a link's reader and writer.
+`frame` is half of `batch_interval`. A read waits for a frame and its majority, about 1 ms, which no protocol without a trusted clock can remove: a query would take most of that, and cost more CPU time.
+
+## Puts under `all`
+
+Nine nodes on one disk, 4,096 writes of 1 KB in flight, 10 s.
+
+| System and generator | 1,000 writes/s | p50 | The device's MB/s |
+|---|---|---|---|
+| Valkey with `WAITAOF`, `peerbench` | 79, 73 | 46, 54 | 737 in the second |
+| Quorate, `peerbench` | 161, 160 | 23, 23 | 864 in the second |
+| The same on tmpfs | 198 | 20 | |
+| Quorate, `quorate bench` for 8 s | 205 | 20 | 1,036 |
+| The same with `batch_interval=2ms` | 212 | 19 | 1,089 |
+
+That is 2.0 and 2.2 times Valkey, and the aim of 4 is **missed**. Two limits stand in the way:
+
+- **The device.** With `quorate bench`, 12.8 of the 19.7 ms are `majority` and `rule`, and 13 of the 32 cores are busy. The nine nodes write 5.1 kB for each put, so four times Valkey would need 1,500 MB/s.
+  That is the log and the value log, once on each node. Only writing each value once would lower it much.
+- **Probably the generator.** `peerbench` takes 35 µs a write and has 8 threads, which bounds it near 230,000/s. It reached only 198,000 on tmpfs.
