@@ -21,7 +21,7 @@ Ratios of the estimate to the true row count, on a shared machine. *Small* has 6
 | **Both ends of each range** | 0.99 to 1.09 | 1.01 to 1.07 | 0.96 to 1.03, and once 1.41 | 0.41 s |
 
 Pebble counts the whole blocks at a range's borders in every level, which made a short sample seem sparse. The second step gave the drifting table as little as 0.57 of its bytes, which is why the third scans both ends.
-That gave 1.03 to 1.17 of the keys and values, to which the rows' headers add about a tenth, and once 1.67. The cause of that one reading is not known.
+That gave 1.03 to 1.17 of the keys and values, to which the rows' headers add about a tenth, and once 1.67. That one reading was [F700](bugs/f700-table-estimate-multiplies-unflushed-rows.md).
 Pebble offers only the ends of its files as keys to start from, so a table in few large files has few ranges.
 
 A first draft subtracted two offsets from the table's start. A compaction between the readings would have moved them by far more than a sample's size, so each reading now covers only the range itself.

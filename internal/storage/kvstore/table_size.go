@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tervola/quorate/internal/api"
 )
 
@@ -141,12 +143,16 @@ func (s bufferState) sampleChanges() map[api.TableID][]sampledChange {
 
 // estimateRows scans about 2*rangeCount times minSampleBytes of base.
 func (p *pebbleDatabase) estimateRows(base pebbleReader, keys span, rangeCount int) (totals rowTotals, err error) {
-	splitKeys, err := p.listSplitKeys(keys, rangeCount)
+	flushed, err := p.findFlushedSpan(keys)
+	if err != nil {
+		return totals, err
+	}
+	splitKeys, err := p.listSplitKeys(flushed, rangeCount)
 	if err != nil {
 		return totals, classifyError(err)
 	}
 	sampleBytes, start := float64(minSampleBytes*rangeCount/(len(splitKeys)+1)), keys.lower
-	for _, end := range append(splitKeys, keys.upper) {
+	for _, end := range slices.Concat([][]byte{flushed.lower}, splitKeys, [][]byte{flushed.upper, keys.upper}) {
 		part := span{lower: start, upper: end}
 		estimate, isExact, err := p.extrapolateRows(base, part, ascending, sampleBytes)
 		weight := 1.0
@@ -163,6 +169,25 @@ func (p *pebbleDatabase) estimateRows(base pebbleReader, keys span, rangeCount i
 		start = end
 	}
 	return totals, nil
+}
+
+// findFlushedSpan returns the part of keys from the first to the last one in Pebble's files. The rows outside it get ranges
+// of their own: they have no file bytes yet, so in a sample they would seem dense, and be multiplied.
+func (p *pebbleDatabase) findFlushedSpan(keys span) (flushed span, err error) {
+	flushed = span{lower: keys.lower, upper: keys.lower}
+	findEnd := func(order direction, visit func(key []byte)) error {
+		options := &pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper, OnlyReadGuaranteedDurable: true}
+		return p.iterate(options, pebbleCursor{order: order}, func(key, _ []byte) error {
+			visit(key)
+			return errStopScan
+		})
+	}
+	if err := findEnd(descending, func(key []byte) { flushed.upper = getSuccessor(key) }); err != nil {
+		return flushed, err
+	}
+	keys.upper = flushed.upper
+	err = findEnd(ascending, func(key []byte) { flushed.lower = bytes.Clone(key) })
+	return flushed, err
 }
 
 // extrapolateRows scans sampleBytes of Pebble's files from one end of keys.

@@ -3,9 +3,13 @@ package kvstore
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +70,37 @@ func TestLargeTablesAreEstimatedFromASample(t *testing.T) {
 		assert.InEpsilon(t, rowCount, size.RowCount, 0.4)
 		assert.InEpsilon(t, rowCount*(32+valueBytes), size.ByteCount, 0.4)
 	}
+}
+
+func TestRowsThatAwaitTheirFlushAreNotExtrapolated(t *testing.T) {
+	const flushedRowCount, unflushedRowCount = 200_000, 50_000
+	var flushGate sync.RWMutex
+	options := newTestOptions(errorfs.Wrap(emptyBallastFS{vfs.NewMem()}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
+			flushGate.RLock()
+			defer flushGate.RUnlock()
+		}
+		return nil
+	})))
+	options.WriteBufferBytes = 16 << 20
+	s, err := Open(testDirectory, options)
+	require.NoError(t, err)
+	defer s.Close()
+	buffer := s.database.(*writeBuffer)
+	addRows := func(first, end int) {
+		require.NoError(t, buffer.pebbleDatabase.update(func(changes batch) error {
+			for number := first; number < end; number++ {
+				key := fmt.Appendf(newTableSpan(prefixRow, 1).lower, "%08d", number)
+				changes.set(key, nil, []byte(formatRowValue(uint64(number), 16)))
+			}
+			return nil
+		}))
+	}
+	addRows(0, flushedRowCount)
+	require.NoError(t, buffer.db.Flush())
+	flushGate.Lock()
+	defer flushGate.Unlock()
+	addRows(flushedRowCount, flushedRowCount+unflushedRowCount)
+	// A single range has the smallest sample.
+	assert.InEpsilon(t, flushedRowCount+unflushedRowCount, estimateSizes(t, s, slices.Repeat([]api.TableID{1}, totalRangeCount)...)[0].RowCount, 0.05)
 }
