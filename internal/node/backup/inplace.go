@@ -59,11 +59,41 @@ func findContinuedLog(state *metadata.State, last api.Position) (clusterID strin
 	return state.ReplacedClusterID, last
 }
 
+// separateJoiners lets a command with several directories be repeated after its holder has changed its cluster. The others
+// have only the old cluster's control records until they start. Each must have been given to the holder's cluster, or be
+// able to join it, so that no write is omitted silently.
+func (r *Recovery) separateJoiners() error {
+	for _, converted := range r.survivors {
+		replacedID, last := findContinuedLog(converted.State, converted.logState.Last)
+		if replacedID == converted.State.ClusterID || converted.store == nil {
+			continue
+		}
+		var joiners []*survivor
+		isJoiner := func(s *survivor) bool { return s.State.ClusterID == replacedID }
+		for _, s := range r.survivors {
+			if !isJoiner(s) {
+				continue
+			}
+			if origin, _ := s.directory.ReadOrigin(); origin.ClusterID != converted.State.ClusterID {
+				if err := s.checkPrefix(last); err != nil {
+					return err
+				}
+			}
+			joiners = append(joiners, s)
+		}
+		r.survivors, r.joiners = slices.DeleteFunc(r.survivors, isJoiner), joiners
+		break
+	}
+	return nil
+}
+
+func (r *Recovery) listDirectories() []*survivor { return slices.Concat(r.survivors, r.joiners) }
+
 // ConvertInPlace makes the holder the first node of a new cluster of members, and the other data nodes among the survivors
 // further members of it. Call it at most once, instead of CreateCluster.
 func (r *Recovery) ConvertInPlace(ctx context.Context, members []metadata.Member) error {
 	old, holder, target := r.State, r.holder, &Target{Members: members, Name: r.holder.Name}
-	for _, s := range r.survivors {
+	for _, s := range r.listDirectories() {
 		if err := s.checkKeepable(); err != nil {
 			return err
 		}
@@ -93,7 +123,7 @@ func (r *Recovery) ConvertInPlace(ctx context.Context, members []metadata.Member
 		err = errors.Join(holder.store.Flush(), r.deriveState(old, target))
 	}
 	// The holder changes last. Until then, a repeated command finds every survivor in the old cluster.
-	for _, s := range r.survivors {
+	for _, s := range r.listDirectories() {
 		if err == nil && s != holder && s.store != nil {
 			err = s.directory.ChangeCluster(r.State.ClusterID, s.Name, nil)
 		}
@@ -144,7 +174,7 @@ func (r *Recovery) appendRevocation(revoked []uint64) error {
 // JoinCluster makes each survivor a member of the cluster that token names, with the files that it has. It changes
 // nothing unless all of them can keep those.
 func (r *Recovery) JoinCluster(token JoinToken) error {
-	for _, s := range r.survivors {
+	for _, s := range r.listDirectories() {
 		if s.store == nil {
 			return fmt.Errorf("node %q has no data; it joins with an empty directory", s.Name)
 		}
@@ -158,18 +188,26 @@ func (r *Recovery) JoinCluster(token JoinToken) error {
 		if err := errors.Join(s.checkKeepable(), s.directory.CheckNoRecovery()); err != nil {
 			return err
 		}
-		end := metadata.Extent{Last: s.logState.Last, Orphans: s.logState.Orphans}.FindEnd()
-		if end.Index > token.Position.Index || end.Epoch > token.Position.Epoch || len(s.logState.Orphans) > 0 {
-			return fmt.Errorf("node %q holds writes up to %v that the new cluster, which continues %v, may lack. To keep "+
-				"them, recover from this directory, and start the other nodes empty. To give them up, start this node "+
-				"empty", s.Name, end, token.Position)
+		if err := s.checkPrefix(token.Position); err != nil {
+			return err
 		}
 	}
 	var err error
-	for _, s := range r.survivors {
+	for _, s := range r.listDirectories() {
 		err = errors.Join(err, s.directory.ChangeCluster(token.ClusterID, s.Name, nil))
 	}
 	return err
+}
+
+// checkPrefix returns an error if the survivor holds a write that the old log up to last may lack.
+func (s *survivor) checkPrefix(last api.Position) error {
+	end := metadata.Extent{Last: s.logState.Last, Orphans: s.logState.Orphans}.FindEnd()
+	if end.Index > last.Index || end.Epoch > last.Epoch || len(s.logState.Orphans) > 0 {
+		return fmt.Errorf("node %q holds writes up to %v that the new cluster, which continues %v, may lack. To keep "+
+			"them, recover from this directory, and start the other nodes empty. To give them up, start this node "+
+			"empty", s.Name, end, last)
+	}
+	return nil
 }
 
 // checkKeepable returns an error unless the survivor's own log continues its store, and has every record by which that

@@ -177,6 +177,31 @@ func TestRepeatedRecoveryInPlaceContinuesTheSameOldLog(t *testing.T) {
 	}
 }
 
+// The command may have been killed after its last change, or have had a wrong configuration.
+func TestRecoveryInPlaceOfSeveralDirectoriesCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	longer, shorter := writeSurvivorsOfTwoLengths(t)
+	unconverted := copyDirectories(t, []string{longer, shorter})
+	for _, paths := range [][]string{{longer, shorter}, {longer, shorter}, {shorter, longer}} {
+		recovery, path, err := convertInPlace(t.Context(), t, paths...)
+		require.NoError(t, err)
+		require.Equal(t, longer, path)
+		require.Equal(t, JoinToken{recovery.State.ClusterID, "old", api.Position{Epoch: 1, Index: 2}}, *recovery.Join)
+		requireConverted(t, longer, []string{"first@1:1", "second@1:2"}, listLosses(t, recovery.State))
+		directory, err := datadir.Lock(shorter)
+		require.NoError(t, err)
+		origin, err := directory.ReadOrigin()
+		require.NoError(t, errors.Join(err, directory.Close()))
+		require.Equal(t, recovery.State.ClusterID, origin.ClusterID)
+	}
+
+	// A repetition does not omit a longer log that the first command lacked.
+	_, _, err := convertInPlace(t.Context(), t, unconverted[1])
+	require.NoError(t, err)
+	_, err = OpenRecovery(unconverted)
+	require.ErrorContains(t, err, "holds writes up to 1:2")
+}
+
 func TestInterruptedRecoveryInPlaceStopsTheNodeAndKeepsItsLosses(t *testing.T) {
 	t.Parallel()
 	longer, _ := writeSurvivorsOfTwoLengths(t)

@@ -22,6 +22,8 @@ type Recovery struct {
 	// Result has Position and Losses, and the old cluster's State until CreateCluster succeeds.
 	Result
 	survivors []*survivor
+	// joiners contribute nothing: they are of the cluster that an earlier recovery in place of a survivor has replaced.
+	joiners []*survivor
 	// holder has the longest log in the history; unapplied is the part of it that its store lacks.
 	holder    *survivor
 	unapplied frameRange
@@ -42,9 +44,14 @@ func OpenRecovery(paths []string) (*Recovery, error) {
 func OpenRecoveryWith(paths []string, options kvstore.Options) (*Recovery, error) {
 	r := &Recovery{}
 	for _, path := range paths {
-		if err := r.addSurvivor(path, options); err != nil {
+		s := &survivor{storeOptions: options}
+		r.survivors = append(r.survivors, s)
+		if err := s.openFiles(path); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), r.Close())
 		}
+	}
+	if err := cmp.Or(r.separateJoiners(), r.selectState()); err != nil {
+		return nil, errors.Join(err, r.Close())
 	}
 	for _, s := range r.survivors {
 		if s.store == nil {
@@ -124,17 +131,16 @@ func (r *Recovery) readLoggedCatalog() (_ *logentry.Catalog, sequence uint64, _ 
 	return logged, sequence, err
 }
 
-func (r *Recovery) addSurvivor(path string, options kvstore.Options) error {
-	s := &survivor{storeOptions: options}
-	r.survivors = append(r.survivors, s)
-	switch err := s.openFiles(path); {
-	case err != nil:
-		return err
-	case r.State != nil && s.State.ClusterID != r.State.ClusterID:
-		return fmt.Errorf("it belongs to cluster %s, but an earlier directory belongs to cluster %s", s.State.ClusterID,
-			r.State.ClusterID)
-	case r.State == nil || s.State.Version > r.State.Version:
-		r.State = s.State
+// selectState sets State to the latest one of the survivors.
+func (r *Recovery) selectState() error {
+	for _, s := range r.survivors {
+		switch {
+		case r.State != nil && s.State.ClusterID != r.State.ClusterID:
+			return fmt.Errorf("%s: it belongs to cluster %s, but an earlier directory belongs to cluster %s", s.directory.Path,
+				s.State.ClusterID, r.State.ClusterID)
+		case r.State == nil || s.State.Version > r.State.Version:
+			r.State = s.State
+		}
 	}
 	return nil
 }
@@ -334,7 +340,7 @@ func (r *Result) takeNextHeader(logTime time.Time) logentry.Header {
 
 // Close releases the directories.
 func (r *Recovery) Close() (err error) {
-	for _, s := range r.survivors {
+	for _, s := range r.listDirectories() {
 		err = errors.Join(err, s.closeFiles())
 	}
 	return err
