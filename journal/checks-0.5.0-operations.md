@@ -12,6 +12,7 @@ A model-written check by reading the code and by scripts against real processes:
 | [F698](bugs/f698-fault-suite-demands-final-errors-of-0.4.0.md) | The fault suite required final errors before `upgrade finalize` |
 | [F699](bugs/f699-recovery-of-several-directories-not-repeatable.md) | `recover --in-place` with several directories could not be repeated |
 | [F700](bugs/f700-table-estimate-multiplies-unflushed-rows.md) | A table's estimate multiplied the rows that awaited their flush |
+| [F701](bugs/f701-killed-import-overwrites-later-row.md) | Open: a delayed transaction of a killed import overwrites a later row |
 
 ## Tried
 
@@ -53,5 +54,5 @@ These are the changes of [the check of the test suite](checks-0.5.0-test-suite.m
 
 - The dashboard in a browser. By reading, it inserts keys only as text nodes.
 - Encrypted objects in S3, `archive_identity`, and the rotation of the audit log at 100 MiB.
-- An import whose own cancellation fails, or that is killed while a paused node still holds its transaction. Unlike an interrupted import, a killed one cancels nothing.
+- An import whose own cancellation fails.
 - TLS in the mixed cluster and in the takeover.
