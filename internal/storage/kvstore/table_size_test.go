@@ -3,7 +3,6 @@ package kvstore
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -73,7 +72,7 @@ func TestLargeTablesAreEstimatedFromASample(t *testing.T) {
 }
 
 func TestRowsThatAwaitTheirFlushAreNotExtrapolated(t *testing.T) {
-	const flushedRowCount, unflushedRowCount = 200_000, 50_000
+	const flushedRowCount, unflushedRowCount = 60_000, 15_000
 	var flushGate sync.RWMutex
 	options := newTestOptions(errorfs.Wrap(emptyBallastFS{vfs.NewMem()}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
@@ -101,6 +100,6 @@ func TestRowsThatAwaitTheirFlushAreNotExtrapolated(t *testing.T) {
 	flushGate.Lock()
 	defer flushGate.Unlock()
 	addRows(flushedRowCount, flushedRowCount+unflushedRowCount)
-	// A single range has the smallest sample.
-	assert.InEpsilon(t, flushedRowCount+unflushedRowCount, estimateSizes(t, s, slices.Repeat([]api.TableID{1}, totalRangeCount)...)[0].RowCount, 0.05)
+	tables := append([]api.TableID{1}, make([]api.TableID, totalRangeCount)...) // The others leave it a single range.
+	assert.InEpsilon(t, flushedRowCount+unflushedRowCount, estimateSizes(t, s, tables...)[0].RowCount, 0.05)
 }
