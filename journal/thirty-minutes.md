@@ -43,3 +43,33 @@ and more threads, which cut one store's cold-read p99 threefold.
 
 **Question for separate machines.** Does the value log, with every default except the two retentions, serve 30 minutes at 90,000 writes/s on ten times the memory, through a wiped replica and a handover, with no refusal?
 One machine cannot say, because nine nodes write more than its disk takes.
+
+```sh
+KEY_COUNT=10500000 MEMORY_LIMIT_MIB=900 DURATION_SECONDS=1800 DATA_OPTIONS="--uuid-keys --steady-rows" BENCH_OPTIONS="--cold-key-share 0.1" \
+SERVER_OPTIONS="--set request_id_retention=1m --set log_retention=256MiB" tools/peerbench/scripts/run-separate.sh long quorate 600:wipe:replica
+```
+
+It is one run, on main shortly after 4dd8d8c3, with a `switchover` after 20 minutes. In one sample of 20 s, the data machines lost 0.1 to 4.9 of their 8 cores to steal. The monitor was still the one of [F584](scope-holds.md), so the 5% of strict receipts say little.
+
+**Nearly: 0.10% of the requests were refused,** against 0.45% before. 211 million replies and 75,167 rows passed their checks; the replicas were not compared.
+
+| | Small data on the same machines, 60 s directly after | This run | The run above |
+|---|---|---|---|
+| p50; p99, ms | 13.6; 52 | 18.7; 164 | 34; 496 |
+| The median of each 100 ms interval's p99 | 41 | 46 | |
+| `prefetch`: p50; mean in the slowest 1% | 0.0; 0.4 | 0.1; 23 | 16.6 |
+| Refusals | 0 | 185,571 | 807,576 |
+| The leader's cores | 2.4 | 3.7, with 26,800 disk reads/s | |
+
+A typical interval is within 1.25 times of small data's. The whole run's p99 is 3.1 times, but a run of 60 s meets few of the bad minutes that 30 do.
+
+**The injected faults cost nothing.** The wiped node copied 14.9 GB in 161 s and caught up about four minutes later. Its machine had about 2 cores of steal. The median interval's p99 was 39 ms during the copy and 50 during the catch-up.
+The switchover's worst interval had 145 ms. Neither caused a refusal.
+
+**Every refusal came from a starved leader.** There were two episodes, of 10 and 5 s. Each began before an automatic handover, whose survey found the leader waiting for a CPU 2.4 times as long as it ran. In the first, the successor was short of CPU too.
+Two more such handovers passed without refusals. The reply that the result kept says that the leader's budget for unapplied writes was full. In 900 MiB that budget is 56 MiB, a ninth of what it is from 8 GiB on.
+
+What stands in the way: a leader must be slow for a few seconds before a handover is justified, and so small a node cannot queue that much. Not tried: to let a write wait in the leader for that budget, instead of refusing it.
+
+**Space and bytes.** The directories stayed between 15.5 and 17.5 GB, for 8.6 GB of live values; one reached 21 GB. Anonymous memory stayed under 695 MiB on the five nodes that were checked.
+Once the cleaner runs, **a store writes 1,380 bytes per write, and a node 1,720 to 1,810 with its log.** That misses the target of 900 for the store. The 505 to 659 bytes of shorter runs leave out most of the cleaner's work.
