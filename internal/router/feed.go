@@ -1,13 +1,11 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"strconv"
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -25,8 +23,6 @@ const (
 	backlogSlotCount, userBacklogSlotCount = 128, 16
 	// discardSlotCount bounds the large pages that are being read for a watch or a search.
 	discardSlotCount, userDiscardSlotCount = 4, 2
-	// changesPerYield is about 100 µs of decoding. On a saturated router, each yield waits behind every other consumer's.
-	changesPerYield = 64
 )
 
 // feed reads the change feed from the nodes.
@@ -163,11 +159,8 @@ func (f *feed) fetchPage(ctx context.Context, l *login, request api.ChangesReque
 func (l *login) relayChanges(ctx context.Context, address string, request api.ChangesRequest) (api.ChangesPage, error) {
 	command := newChangesCommand(&request)
 	command.nodeAddress = address
-	value, err := l.relayCommand(ctx, command)
-	if err != nil {
-		return api.ChangesPage{}, err
-	}
-	return decodeChanges(value)
+	_, err := l.relayCommand(ctx, command)
+	return *command.page, err
 }
 
 func newChangesCommand(request *api.ChangesRequest) *relayedCommand {
@@ -193,29 +186,5 @@ func newChangesCommand(request *api.ChangesRequest) *relayedCommand {
 			arguments = append(arguments, request.Acknowledged[offset].String())
 		}
 	}
-	return &relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true}
-}
-
-// decodeChanges returns a page that aliases reply.
-func decodeChanges(reply resp.Value) (page api.ChangesPage, err error) {
-	err = page.Next.UnmarshalText(reply.GetField("next").Bytes)
-	elements := reply.GetField("changes").Elements
-	page.Changes = make([]api.Change, len(elements))
-	for i, element := range elements {
-		if i%changesPerYield == changesPerYield-1 {
-			background.Yield()
-		}
-		change := &page.Changes[i]
-		change.Table = element.GetField("table").GetText()
-		change.Delete = element.GetField("operation").GetText() == "delete"
-		change.Key, change.Value = element.GetField("key").Bytes, element.GetField("value").Bytes
-		change.UnixMillis, change.ExpiresAt = element.GetField("time").Integer, element.GetField("expires_at").Integer
-		change.User, change.Error = element.GetField("user").GetText(), element.GetField("error").GetText()
-		err = cmp.Or(err, change.Position.UnmarshalText(element.GetField("position").Bytes),
-			change.Version.UnmarshalText(element.GetField("version").Bytes))
-	}
-	if err != nil {
-		return api.ChangesPage{}, api.Errorf(api.CodeErr, "the node's reply to CHANGES is invalid: %v", err)
-	}
-	return page, nil
+	return &relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true, page: new(api.ChangesPage)}
 }

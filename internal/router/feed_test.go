@@ -15,14 +15,33 @@ func FuzzDecodeChanges(f *testing.F) {
 		"%3\r\n+position\r\n+1:2\r\n+version\r\n+1:2\r\n+value\r\n_\r\n+next\r\n+1:2\r\n"))
 	f.Add([]byte("*1\r\n+changes\r\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		reply, _ := resp.NewReader(bytes.NewReader(text), 16).ReadValue() // An error leaves a null.
-		page, err := decodeChanges(reply)
-		if err == nil {
-			require.Len(t, page.Changes, len(reply.GetField("changes").Elements))
-		} else {
+		var page api.ChangesPage
+		if reply, err := readChangesReply(resp.NewReader(bytes.NewReader(text), 16), &page); err != nil || reply.Type == resp.TypeError {
 			require.Zero(t, page)
+		} else if whole, err := resp.NewReader(bytes.NewReader(text), 16).ReadValue(); err == nil && bytes.Count(text, []byte("changes")) < 2 {
+			require.Len(t, page.Changes, len(whole.GetField("changes").Elements))
 		}
 	})
+}
+
+func TestPageIsDecodedWholeOrNotAtAll(t *testing.T) {
+	expected := api.ChangesPage{Next: newPosition(9)}
+	text := []byte("%3\r\n+later\r\n*1\r\n:1\r\n+changes\r\n*3\r\n")
+	for index, key := range []string{"first", "second", "third"} {
+		position := newPosition(index + 1)
+		expected.Changes = append(expected.Changes, api.Change{Position: position, Version: position, Key: []byte(key), Value: []byte(key)})
+		text = resp.AppendCommand(text, "position", position.String(), "version", position.String(), "key", key, "value", key)
+	}
+	text = append(text, "+next\r\n+1:9\r\n"...)
+	var page api.ChangesPage
+	for length := range text {
+		_, err := readChangesReply(resp.NewReader(bytes.NewReader(text[:length]), 16), &page)
+		require.Error(t, err, "%q", text[:length])
+		require.Zero(t, page)
+	}
+	_, err := readChangesReply(resp.NewReader(bytes.NewReader(text), 16), &page)
+	require.NoError(t, err)
+	require.Equal(t, expected, page)
 }
 
 func TestConsumerGetsItsPartOfASharedPage(t *testing.T) {

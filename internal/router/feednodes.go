@@ -100,9 +100,7 @@ func (l *login) relayToStandby(ctx context.Context, period *activeNodeContext, r
 	defer node.exchangeCount.Add(-1)
 	ctx, stop := joinContexts(ctx, period.ctx)
 	defer stop()
-	reply, _, err := l.relayOnce(ctx, node.address, newChangesCommand(&request))
-	if err != nil {
-		return api.ChangesPage{}, err
-	}
-	return decodeChanges(reply)
+	command := newChangesCommand(&request)
+	_, _, err := l.relayOnce(ctx, node.address, command)
+	return *command.page, err
 }

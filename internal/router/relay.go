@@ -69,6 +69,15 @@ type relayedCommand struct {
 	isRepeatable bool
 	// nodeAddress selects the node, unless it is empty. relayCommand sets it to the node that has answered.
 	nodeAddress string
+	// page, unless nil, gets a successful reply to CHANGES, and the returned value is then null.
+	page *api.ChangesPage
+}
+
+func (c *relayedCommand) readReply(reader *resp.Reader) (resp.Value, error) {
+	if c.page == nil {
+		return reader.ReadValue()
+	}
+	return readChangesReply(reader, c.page)
 }
 
 // relayCommand returns a node's reply to a command of ctx's fairshare.Owner. An error reply is a *api.Error.
@@ -203,7 +212,7 @@ func (l *login) relayOnce(
 	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	_, err = connection.Write(command.text)
 	if err == nil {
-		value, err = resp.NewReader(&turnReader{ctx: ctx, source: connection}, relayBufferBytes).ReadValue()
+		value, err = command.readReply(resp.NewReader(&turnReader{ctx: ctx, source: connection}, relayBufferBytes))
 	}
 	if stop() && err == nil {
 		l.addIdleConnection(connection)

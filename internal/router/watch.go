@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -233,10 +232,7 @@ func (s *watchSet) advanceWatch(group *watchGroup, w *watch, page api.ChangesPag
 	case w.bufferedBytes+size > api.SmallPageBytes || !s.bufferBudget.TryAcquire(group.owner, size, 0):
 		return false
 	default:
-		for _, change := range page.Changes {
-			change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value) // They alias the whole reply.
-			w.buffered = append(w.buffered, change)
-		}
+		w.buffered = append(w.buffered, page.Changes...)
 		w.bufferedBytes += size
 	}
 	return true

@@ -58,6 +58,27 @@ func (r *Reader) ReadValue() (Value, error) {
 	return value, nil
 }
 
+// EnterAggregate reads only the header of an array or a map, whose elements the next calls read. So a long reply needs the
+// memory of one element. If the next value has another type, it reads nothing and returns false.
+func (r *Reader) EnterAggregate() (elementCount int, isAggregate bool, err error) {
+	next, err := r.source.Peek(1)
+	if err != nil || (next[0] != '*' && next[0] != '%') {
+		return 0, false, err
+	}
+	line, err := r.readLine()
+	if err != nil {
+		return 0, false, err
+	}
+	length, err := parseInteger(line[1:])
+	if err != nil || length < 0 || length > maxReplyElements {
+		return 0, false, newProtocolError("unexpected header %.32q", line)
+	}
+	if line[0] == '%' {
+		length *= 2
+	}
+	return int(length), true, nil
+}
+
 func (r *Reader) hasLargeArenas() bool {
 	return cap(r.data) > maxRetainedBytes || cap(r.elements) > maxRetainedElements
 }
