@@ -17,7 +17,8 @@ import (
 // and none is refused for the unsent replies of the others.
 
 const (
-	// A page from far behind the end of the log takes its turn among backlogPageSlotCount others.
+	// A page from far behind the end of the log takes its turn among backlogPageSlotCount others. The pages of
+	// groups of partitions have another pageSlotCount.
 	pageSlotCount, backlogPageSlotCount, userPageSlotCount = 8, 4, 2
 	// partitionSaveInterval is how often a blocked partition's cursor is saved.
 	partitionSaveInterval = 5 * time.Second
@@ -31,7 +32,12 @@ func (a Access) ReadChanges(
 	ctx context.Context, request api.ChangesRequest,
 ) (page api.ChangesPage, turn *fairshare.Turn, err error) {
 	ctx = context.WithValue(ctx, identityKey{}, a.identity)
-	ctx, turn = fairshare.WithTurn(fairshare.WithOwner(ctx, a.GetOwner()), a.service.pageQueue)
+	queue := a.service.pageQueue
+	if request.PartitionMask != 0 {
+		// It stands for many small pages, which must not wait behind the full ones of consumers that are catching up.
+		queue = a.service.groupPageQueue
+	}
+	ctx, turn = fairshare.WithTurn(fairshare.WithOwner(ctx, a.GetOwner()), queue)
 	turn.BacklogQueue = a.service.backlogPageQueue
 	page, err = a.readPage(ctx, request)
 	if err != nil {

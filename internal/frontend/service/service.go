@@ -77,18 +77,18 @@ type Service struct {
 	InputPool fairshare.Pool
 	Output    OutputBudget
 
-	config                      Config
-	backend                     Backend
-	logger                      *slog.Logger
-	authenticator               *auth.Authenticator
-	codec                       *storedvalue.Codec
-	state                       atomic.Pointer[metadata.State]
-	startupWait                 atomic.Pointer[startupWait]
-	watchSet                    watchSet
-	readRevokers                []ReadRevoker
-	lifetime                    *lifetime
-	pageQueue, backlogPageQueue *fairshare.UserQueue
-	overload                    overload.Controller
+	config                                      Config
+	backend                                     Backend
+	logger                                      *slog.Logger
+	authenticator                               *auth.Authenticator
+	codec                                       *storedvalue.Codec
+	state                                       atomic.Pointer[metadata.State]
+	startupWait                                 atomic.Pointer[startupWait]
+	watchSet                                    watchSet
+	readRevokers                                []ReadRevoker
+	lifetime                                    *lifetime
+	pageQueue, groupPageQueue, backlogPageQueue *fairshare.UserQueue
+	overload                                    overload.Controller
 
 	failedLoginCount, rejectedConnectionCount atomic.Uint64
 	// refusalCounts is the part of Stats.ErrorCounts that has not reached the loop.
@@ -127,6 +127,7 @@ func New(config Config, backend Backend) *Service {
 		lifetime:         newLifetime(),
 		backlogPageQueue: fairshare.NewUserQueue(backlogPageSlotCount, userPageSlotCount),
 		pageQueue:        fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
+		groupPageQueue:   fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
 	}
 	s.Output.initialize(cmp.Or(config.OutputBudgetBytes, DefaultOutputBudgetBytes))
 	s.overload.MaxBytes = config.MaxCallBytes
