@@ -114,6 +114,15 @@ A third trace of separate machines, of 48 s, was recorded after the parameters w
 Four other seeds of the stalls every 10 s gave 96.3 to 97.8%, with a mean of 97.0. With the stalls exactly 10 s apart there is no hold.
 Of the 2.3 points that the second row loses, 1.6 remain once the monitor has measured the noise.
 
+Nine real processes on four shared cores took 1,500 writes/s. The runs are single ones.
+
+| Fault | Steal, % | Result |
+|---|---|---|
+| Two pauses of 150 ms | 0 | 0.3 s of degraded receipts |
+| 1% loss on all nodes for 60 s | 0; 49 | One transition in each run |
+| 1% loss on one replica for 60 s | 0 | **5 transitions**, and 46% strict. Its stalls took only 3% of the time, and timeouts alone give 97% with 14 transitions |
+| The same | 23 | **20 transitions**, and 51% strict. The other replicas were noisy, so it earned no hold |
+
 ### What each part gains
 
 | Part | Without it | With it |
