@@ -149,7 +149,8 @@ func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 		// A logged conflict is replayed, so it has read its keys as if it had been answered.
 		if mayTakeEffect || call.completed || outcome == api.OutcomeConflict || outcome == api.OutcomeCancelled {
 			later.addReads(&call.Request)
-			hasLaterObservation = hasLaterObservation || call.observesState()
+			// Even a write without a condition can conflict, on a unique index.
+			hasLaterObservation = hasLaterObservation || call.observesState() || c.outcomes[call] == api.OutcomeConflict
 		}
 	}
 	return overtaken
