@@ -53,4 +53,4 @@ The C program of [the first roofline](router-cpu.md#the-roofline), with rounds o
 - **Only another transport moves this roofline.** A Unix socket would save a router on the application's machine about 7.5 µs for each request, or 10 for each write. It was not built: the main job is defined over TCP, and the takeover,
   the limits by address and the Go client all assume TCP.
 - The roofline of 33 µs omits what each round costs whatever its size: the link's write and two wakeups take 9 to 10 µs per write at 12,000 writes/s. It also has compression at 4 µs, which takes 7 to 8 with decompression and cold caches.
-  With those it is **about 38 µs**: 21 for the clients' sockets, 9 for the rounds and 8 for Zstandard. The router's own code adds 16, in which no line has 1% apart from the prefetches.
+  With those it is **about 38 µs**, by the profile of a run at 54: 21 for the clients' sockets, 9 for the rounds and 8 for Zstandard. The router's own code adds 16, in which no line has 1% apart from the prefetches.

@@ -34,3 +34,26 @@ The bound decides the latency of a router that one thread cannot serve. These ar
 | 32 reads, 16 replies | 55.4 | 10.1 | 29.7 |
 | **64** | 51.9 | 9.9 | 27.4 |
 | 256 | 48.7 | 18.4 | 46.6 |
+
+## Result
+
+The machine for the chosen rule in the main job was mostly noisy. One run each:
+
+| Steal | Former rule: CPU | 64 connections | And the flush after the pass | `GOMAXPROCS=1` |
+|---|---|---|---|---|
+| 27 to 29% | 73.8 | | 65.0 | 55.1 |
+| 16% | | 67.1 | 65.1 | 54.6 |
+| 0.7% | | | 55.4, with 2,500 switches a second | |
+
+So the rule gains about 8 µs, and the flush after the pass at most 2 of those. **Its effect on the main job's latency is not established.** The last row had a p50 of 6.1 and a p99 of 16.1, without a quiet run of the former rule on that machine.
+
+One router on three cores of a shared machine, which it shared with one node, at 12,000 writes/s with 10,000 connections, alternated. The second build has the prefetches too. With TLS, the first build's runs had 5 to 6% steal and the
+second's 0 to 2%, which flatters the gain.
+
+| Build | CPU | p50 | CPU with TLS and a login |
+|---|---|---|---|
+| b9fcb874 | 52.7, 54.8, 56.0 | 1.52, 1.57, 1.50 | 66.0, 68.9, 67.4 |
+| Now | 47.2, 50.8, 50.6 | 1.38, 1.49, 1.39 | 55.8, 52.0, 56.1 |
+
+**What stands in the way.** Of about 50 µs, 38 are [the sockets, the rounds and Zstandard](router-cache-misses.md#the-roofline-questioned). The rest is spread over a hundred functions. Two threads still overlap part of the time, which is the
+7 µs between this rule and `GOMAXPROCS=1`.
