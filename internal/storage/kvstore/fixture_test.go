@@ -1,10 +1,15 @@
 package kvstore
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"io"
+	"log"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -53,15 +58,39 @@ func getValueExtension() string {
 // fixedFormatTests matches slow tests that select their own formats, so that a second run would only repeat them.
 const fixedFormatTests = "Conversion|DuringCollections|OfAValueFile|WhateverItExpects"
 
-// TestMain also runs the tests on the format that a store has until "upgrade finalize".
+// TestMain also runs the tests on the format that a store has until "upgrade finalize". A second process does that
+// concurrently, because most tests are serial and CPU-bound, and the format is a global setting.
 func TestMain(m *testing.M) {
-	if m.Run() == 0 && !*usesOldFormat && flag.Lookup("test.bench").Value.String() == "" {
-		*usesOldFormat = true
-		excluded := flag.Lookup("test.skip").Value
-		_ = excluded.Set(strings.TrimSuffix(fixedFormatTests+"|"+excluded.String(), "|")) // A string flag accepts any value.
-		fmt.Println("with the old format:")
-		m.Run()
+	flag.Parse()
+	if *usesOldFormat || getFlag("test.bench")+getFlag("test.fuzz")+getFlag("test.list") != "" {
+		os.Exit(m.Run())
 	}
+	var output bytes.Buffer
+	command := exec.Command(os.Args[0], listOldFormatArguments()...)
+	command.Stdout, command.Stderr = &output, &output
+	if err := command.Start(); err != nil {
+		log.Fatalf("cannot start the tests with the old format: %v", err)
+	}
+	exitCode := m.Run()
+	err := command.Wait()
+	fmt.Printf("with the old format:\n%s", output.Bytes())
+	if err != nil {
+		log.Fatalf("FAIL: the tests with the old format ended with %v", err)
+	}
+	os.Exit(exitCode)
+}
+
+func getFlag(name string) string { return flag.Lookup(name).Value.String() }
+
+// listOldFormatArguments repeats the flags of this process, except those that name one of its output files.
+func listOldFormatArguments() (arguments []string) {
+	outputFlags := regexp.MustCompile(`^test\.(.*profile|trace|testlogfile)$`)
+	flag.Visit(func(set *flag.Flag) {
+		if !outputFlags.MatchString(set.Name) {
+			arguments = append(arguments, "-"+set.Name+"="+set.Value.String())
+		}
+	})
+	return append(arguments, "-old-format", "-test.skip="+strings.TrimSuffix(fixedFormatTests+"|"+getFlag("test.skip"), "|"))
 }
 
 func runOnBackends(t *testing.T, test func(t *testing.T, newFixture func() *fixture)) {
