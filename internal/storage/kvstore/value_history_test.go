@@ -171,6 +171,9 @@ func (r *historyRun) openStore(fs vfs.FS) *Store {
 	options := newTestOptions(emptyBallastFS{fs})
 	options.IndexBytes, options.RowCacheBytes = 1<<(10+4*r.random.IntN(4)), 64<<(10+r.random.IntN(4))
 	options.RequiresOldFormat = func() bool { return !r.isFinalized.Load() }
+	// Tables leave the row filter one after another, also during its scan. No answer may depend on that.
+	var callCount atomic.Uint32
+	options.ListScannedTables = func() []api.TableID { return []api.TableID{api.TableID(callCount.Add(1) / 4 * 2)} }
 	s, err := Open(testDirectory, options)
 	require.NoError(r.t, err)
 	return s
