@@ -92,3 +92,27 @@ Medians in µs, with the monitor thread's change. The first and the last replica
 
 The nearest replica answers in 0.23 to 0.39 ms, of which two wake-ups of an idle virtual processor are 0.15. The last waits for eight sends, which take 35 µs each on loopback because each runs the receiver's network stack,
 and then for the slowest of eight wake-ups. No way of dividing the sends among threads changed the whole by more than 0.15 ms, and none improved it under load.
+The commit "Write a frame's copies from one goroutine" has the shared writer, and the next one removes it.
+
+## The slowest frames
+
+In the slowest 5% of frames, the last replica reads the frame 4 to 5 ms after it was sent, and every other step takes under 0.7 ms. So that replica's reader does not run. These tasks were active on it:
+
+| Task | Of all frames, % | Of the slowest 1% |
+|---|---|---|
+| **Pebble's flush** | 6 | 61 |
+| Go's garbage collection | 1 | 12 |
+| The growth of the record index, which starts with a flush | 9 | 27 |
+| Apply | 17 | 21 |
+| The drain | 19 | 20 |
+| The census | 20 | 11 |
+
+The nodes already flush at different times. For a rule that needs all nine, that makes more frames slow, not fewer. So the task itself must stop delaying the reader.
+The drain and the census compute for longer than the flush, and do no harm. Both run on [a thread that others preempt](thread-wakeups.md#a-drain-beside-a-light-load), and the flush does not.
+It also hands each block of 8 KiB to a second goroutine over an unbuffered channel, so it moves among the threads that poll the network. The delay equals this kernel's tick of 4 ms, which suggests a wait in its run queue.
+
+## The peak
+
+Nine nodes with 9,000 direct clients served 200,000 writes/s, and release 0.4.0 served 181,000 on the same machine with 5% steal; one run each. So there is no sign of a regression.
+A write then takes 114 µs in the servers and 27 in the generators, so 32 cores allow 227,000. The target of 330,000 needs 97 µs in all.
+The generators and the clients' side of the nodes (sockets, parsing and compression) take 27 and 42 of those. That would leave 28 for the leader and nine stores, which take 31 without the leader.
