@@ -6,10 +6,10 @@
 ## Method
 
 A temporary build switched between variants every 400 ms, by the wall clock, in all processes of one cluster. A script read each process's CPU clock and thread switches at those times.
-So the variants share the machine, its steal and the store's state, and nine fit in one run of 45 s. The same build recorded when each frame passed each step on each node, and when background tasks ran.
+So the variants share the machine, its steal and the store's state, and eight fit in one run of 45 s. The same build recorded when each frame passed each step on each node, and when background tasks ran.
 
 Unless stated, figures are from a 32-core virtual machine that ran nothing else, with under 1% steal: nine nodes and six routers on tmpfs, 60,000 connections and 90,000 writes/s.
-A variant's CPU is the median of its slots, so it omits most background work, and differences below 0.5 µs on a replica or 3 µs on the leader are noise. One further run had 21 to 44% steal, and is not used.
+A variant's CPU is the median of its slots, so it omits most background work, and differences below 0.5 µs on a replica or 3 µs on the leader are noise. Two further runs had 21 to 44% steal, and rank nothing.
 
 ## A replica's CPU
 
@@ -25,7 +25,7 @@ A variant's CPU is the median of its slots, so it omits most background work, an
 | The confirmation | 0.4 | 0.3 | The system call, which on loopback also wakes the leader |
 | Apply: decoding 0.2, the write buffer 0.4, the request index 0.2 | 0.9 | 0.4 | One copy, and two overlapped cache misses |
 | The drain: sorting, Pebble's batch, the filter and the record index | 0.9 | 0.4 | One copy and three overlapped misses, for the half of the writes that are not overwritten |
-| The value log's writes | 1.15 | 0.12 | What they took in a later run, in memory that the machine had used before |
+| The value log's writes | 1.15 | 0.12 | What they took in a later run, in memory that the machine had probably used before |
 | Pebble's flush | 0.5 | 0.5 | [Pebble's cost for a key](value-log-steady-state.md#cpu) |
 | Scans: the growth of the record index 0.65, the census 0.3 | 1.0 | 0.2 | A store that no longer grows |
 | All, with 0.4 of smaller items | 9.5 | 2.9 | |
@@ -111,8 +111,20 @@ The nodes already flush at different times. For a rule that needs all nine, that
 The drain and the census compute for longer than the flush, and do no harm. Both run on [a thread that others preempt](thread-wakeups.md#a-drain-beside-a-light-load), and the flush does not.
 It also hands each block of 8 KiB to a second goroutine over an unbuffered channel, so it moves among the threads that poll the network. The delay equals this kernel's tick of 4 ms, which suggests a wait in its run queue.
 
+**This is not fixed.** A build chose one of five treatments for each flush. Its run had 22% steal, so it cannot rank their effect on frames, and shows only their cost:
+
+| The flush | Its mean duration, ms |
+|---|---|
+| As it is | 545 |
+| Calls `runtime.Gosched` for each block | 557 |
+| Calls `sched_yield` for each block | 696 |
+| Is bound to a batch thread from Pebble's `FlushBegin` | 909 |
+| The same, and so is the goroutine that writes its blocks | 1,463 |
+
+The next step is to repeat that on a quiet machine, and to compare the share of frames that take over 2 ms during each kind of flush.
+
 ## The peak
 
 Nine nodes with 9,000 direct clients served 200,000 writes/s, and release 0.4.0 served 181,000 on the same machine with 5% steal; one run each. So there is no sign of a regression.
 A write then takes 114 µs in the servers and 27 in the generators, so 32 cores allow 227,000. The target of 330,000 needs 97 µs in all.
-The generators and the clients' side of the nodes (sockets, parsing and compression) take 27 and 42 of those. That would leave 28 for the leader and nine stores, which take 31 without the leader.
+The generators and the clients' side of the nodes (sockets, parsing and compression) take 27 and 42 of those. That would leave 28 for the leader's work, nine logs and nine stores, and the stores alone took 26 in that run.
