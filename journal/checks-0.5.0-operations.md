@@ -50,6 +50,12 @@ These are the changes of [the check of the test suite](checks-0.5.0-test-suite.m
 | `TestExportNamesTheRefusedRenewal...` | As strict. Its assertions are unchanged |
 | `TestUnknownWriteDoesNotFollowALaterUsersWrite` | Stricter: the write has provably left the router before its user is dropped |
 
+## A flaky test
+
+`TestReadReplicaServesItsOwnReadsAndRepairsItself` failed 16 of 60 runs, five at a time on four cores. It paused the voters about 0.2 s after a restart of the read replica.
+In the three instrumented failures that node had applied everything, but lacked the cluster's time, which takes two heartbeats. Without it a node forwards its reads by design, so the test's earlier `AT` read had not proved its precondition.
+The test now waits for the node's `quorate_clock_offset_seconds`. Its faults and assertions are the same, and it passed 60 of 60 such runs.
+
 ## Not tried
 
 - The dashboard in a browser. By reading, it inserts keys only as text nodes.

@@ -3,7 +3,10 @@ package recovery_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +14,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
@@ -212,6 +216,21 @@ func TestReadReplicasReplaceEveryVoterWithTheirOwnStores(t *testing.T) {
 	require.Equal(t, exported, survivors.runCommand("export", "sailings"))
 }
 
+// waitForClusterTime returns once a restarted node has had the two heartbeats before which it forwards every read.
+func waitForClusterTime(t *testing.T, cluster *devcluster.Cluster, name string) {
+	nodes := cluster.GetManifest().Nodes
+	address := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })].HTTPAddress
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/metrics", nil)
+		require.NoError(collect, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(collect, err)
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(collect, errors.Join(err, response.Body.Close()))
+		require.Contains(collect, string(metrics), "quorate_clock_offset_seconds")
+	}, testTimeout, pollInterval)
+}
+
 func TestReadReplicaServesItsOwnReadsAndRepairsItself(t *testing.T) {
 	cluster, voters := startWithReadReplicas(t, 2)
 	replica := selectNodes(t, cluster, func(name string) bool { return name == "dr1" })
@@ -232,6 +251,7 @@ func TestReadReplicaServesItsOwnReadsAndRepairsItself(t *testing.T) {
 	}
 
 	// Without the voters, only the read replicas themselves can answer.
+	waitForClusterTime(t, cluster, "dr1")
 	snapshot := replica.getField("snapshot", "snapshot")
 	replica.runCommand("get", "sailings", "last", "--at", snapshot)
 	for _, name := range []string{"a1", "b1", "c1"} {
