@@ -159,6 +159,12 @@ func TestIndexesUnderRandomFaults(t *testing.T) {
 	}
 }
 
+// The seed ends in need of `quorate recover`, before any store has applied the committed row that has failed a build.
+func TestSeedInWhichAnUnappliedWriteFailsABuild(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, RunSeed(930000625, nil).Failure)
+}
+
 // The merge of such a fence may omit a write whose successor it keeps.
 func TestIndexBehindAFenceWithAPendingLossIsBuiltAgain(t *testing.T) {
 	s := newScenario(t, threeNodesAndWitness)

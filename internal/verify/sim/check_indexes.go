@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -35,7 +36,8 @@ func (s *simulation) readIndexProgress(store *kvstore.Store, table api.TableID) 
 }
 
 // checkStoredIndexes checks that each index in n's store has no entry without its row, and all entries of the rows that
-// its build has passed. The unique values of the other rows must be in its predecessors.
+// its build has passed. The unique values of the other rows must be in its predecessors, and no client's write may have taken
+// one. A predecessor is checked like an index until the store reaches the epoch that has replaced it.
 func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 	if len(o.indexes) == 0 {
 		return
@@ -45,7 +47,7 @@ func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(o.indexes)) {
-		if store.IsDropped(id) || o.indexPredecessors[id] {
+		if epoch, isReplaced := o.indexReplacementEpochs[id]; store.IsDropped(id) || (isReplaced && snapshot.Position.Epoch >= epoch) {
 			continue
 		}
 		definition, progress, stored := o.indexes[id], o.readIndexProgress(store, id), map[string]string{}
@@ -53,8 +55,9 @@ func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 			o.fail(CheckerIndex, "%s at %v: index %s of %s (table %d, %+v) %s", n, snapshot.Position, definition.Name,
 				o.tables[definition.Parent].Name, id, progress, fmt.Sprintf(format, arguments...))
 		}
+		entryVersions, ownerCounts, takenKeys := map[string]api.Position{}, map[string]int{}, []string(nil)
 		err = errors.Join(err, snapshot.Scan(id, func(key []byte, value storedvalue.Value) error {
-			stored[string(key)] = string(value.Data)
+			stored[string(key)], entryVersions[string(key)] = string(value.Data), value.Version
 			return nil
 		}))
 		delete(stored, string(index.ProgressKey))
@@ -65,8 +68,12 @@ func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 				fail("rejects the row %s at %v: %v", key, value.Version, rejection)
 			}
 			for _, entry := range entries {
+				ownerCounts[string(entry.Key)]++
 				if storedValue, isStored := stored[string(entry.Key)]; isStored && storedValue == string(entry.Value) {
 					delete(stored, string(entry.Key))
+					if entryVersions[string(entry.Key)] == value.Version { // A build's entry has a version of its own.
+						takenKeys = append(takenKeys, string(entry.Key))
+					}
 				} else if isPassed {
 					fail("lacks the entry %q of the row %s at %v", entry.Key, key, value.Version)
 				} else if entry.IsUnique() && !isStored && o.allowsValue(store, definition, entry) {
@@ -77,6 +84,11 @@ func (o *oracle) checkStoredIndexes(n *node, store *kvstore.Store) {
 		}))
 		if len(stored) > 0 {
 			fail("has entries without rows: %q", stored)
+		}
+		for _, key := range takenKeys {
+			if definition.IsRebuilt && ownerCounts[key] > 1 {
+				fail("has let the write at %v take the value %q of another row", entryVersions[key], key)
+			}
 		}
 		if progress.IsReady {
 			o.countEvent("ready_index_checked")
@@ -278,22 +290,40 @@ func (o *serialOrder) checkFailedBuilds() {
 	for _, failed := range o.failedIndexes {
 		table := o.tables[failed.Parent].Name
 		key, _, _ := strings.Cut(strings.TrimPrefix(failed.Cause, `key "`), `"`)
-		isJustified := func(rank int) bool {
-			rows := o.model.listRows(table, rank)
+		hasCause := func(rows map[string]row) bool {
 			_, rejection := deriveEntries(&failed.Index, key, rows[key].value)
 			return rows[key] != (row{}) && (rejection != nil || hasDuplicate(&failed.Index, key, rows))
 		}
-		if o.countEvent("failed_build_checked"); len(o.lost) == 0 && o.searchRanks(0, isJustified) == noRank {
+		isJustified := o.searchRanks(0, func(rank int) bool { return hasCause(o.model.listRows(table, rank)) }) != noRank
+		if o.countEvent("failed_build_checked"); len(o.lost) == 0 && !isJustified && !o.matchesUndecidedState(table, hasCause) {
 			o.fail(CheckerIndex, "the build of index %s of %s has failed, but no state has this cause: %s", failed.Name, table, failed.Cause)
 		}
 	}
 }
 
-func (o *oracle) observeIndexes(table *metadata.Table) {
+// matchesUndecidedState offers matches the rows of table after each write that no node has applied before the cluster needed
+// `quorate recover`. The leader may have committed those, and its build may have read them.
+func (o *serialOrder) matchesUndecidedState(table string, matches func(rows map[string]row) bool) bool {
+	rows := o.model.listRows(table, len(o.effective))
+	return slices.ContainsFunc(o.writeList, func(write *loggedWrite) bool {
+		for i := 0; write.isUndecided && i < len(write.entry.Writes); i++ {
+			switch keyWrite := &write.entry.Writes[i]; {
+			case o.getWrittenKey(keyWrite).table != table:
+			case keyWrite.Delete:
+				delete(rows, string(keyWrite.Key))
+			default:
+				rows[string(keyWrite.Key)] = row{decodeValue(keyWrite.Value), write.version}
+			}
+		}
+		return write.isUndecided && matches(rows)
+	})
+}
+
+func (o *oracle) observeIndexes(table *metadata.Table, epoch uint64) {
 	if table.Index != nil {
 		o.indexes[table.ID] = table.Index
 		for _, predecessor := range table.Index.Predecessors {
-			o.indexPredecessors[predecessor] = true
+			o.indexReplacementEpochs[predecessor] = cmp.Or(o.indexReplacementEpochs[predecessor], epoch)
 		}
 	}
 	for _, failed := range table.FailedIndexes {
