@@ -87,3 +87,5 @@ and it would let thousands of watches delay other users' requests, so it was not
 - **Consumers in the backlog still slow the live ones when cores are short,** as the two rows above show. The tiers separate queues and memory, but both have the same priority.
 - **Named consumers miss the target.** Each page holds one of its user's 32 slots in a router for two reads, a write and the wait for that write's apply. One router carried 1,600 such pages a second.
   Saving the cursor while the page is read, or many cursors in one write, would shorten that.
+
+[Groups of partitions](feed-partition-groups.md) took up both points, and measured the target on 32 cores.

@@ -76,6 +76,21 @@ The difference is within the machine's noise. With all 31 processes on the same 
 
 The third row is probably limited by the generators' core. The voters' load stays flat because a read replica takes the second clock from its own group.
 
+### On 32 quiet cores
+
+The voters and the generator had cores 0 to 15, and the read replicas the others. Each figure is one run of 12 s.
+
+| Writes/s | 9+1 nodes: p50, p99, strict share, leader's cores | With 21 read replicas, three paused |
+|---|---|---|
+| 60,000 | 2.9, 9.7 ms, 100%, 2.79 | 4.4, 21.0 ms, 99.80%, 2.33 |
+| 90,000 | 3.0, 10.0 ms, 100%, 2.80 | 4.0, 21.2 ms, 99.93%, 2.63 |
+
+Both rates were served in full, and the leader did no more work. But **the p99 doubled, so the target of an unchanged p99 was missed in these runs.** The cause is not established, because the comparison had a flaw:
+`quorate dev` divides threads by the node count, so each voter had 6 in the first case and 4 in the second, and [fewer threads delay a leader](garbage-collection.md). The script now gives both 6; that has not been measured.
+The two halves of the machine also share its caches and perhaps its physical cores.
+
+The reads with up to 16 read replicas were started on that machine too, but the script ended without output, probably for lack of `redis-benchmark`, which it now checks. So linear growth is still measured only up to two read replicas.
+
 ## What the simulator found
 
 Two of the first 2,900 seeds failed, both in a change of role: [F474](bugs/f474-demoted-node-takes-relayed-frame.md) and [F475](bugs/f475-promoted-node-awaits-unusable-pins.md).

@@ -13,8 +13,9 @@ export QUORATE_ADDR=127.0.0.1:$BASE_PORT
 
 list_field() { jq -r ".nodes[] | select(.role == \"$1\") | .$2" "$directory/cluster.json"; }
 
+# quorate dev gives each node fewer threads in a larger cluster, but the voters must have the same number in both cases.
 start_cluster() {
-  taskset -c "$VOTER_CORES" quorate dev --dir "$directory" --no-proxy --base-port "$BASE_PORT" \
+  GOMAXPROCS=${THREAD_COUNT:-6} taskset -c "$VOTER_CORES" quorate dev --dir "$directory" --no-proxy --base-port "$BASE_PORT" \
     --set log_retention=64MiB --set block_cache=32MiB --set write_buffer=32MiB --set row_cache=32MiB "$@" \
     >"$directory.log" 2>&1 &
   cluster_pid=$!
@@ -58,6 +59,7 @@ run_writes() {
 read_cpu_ticks() { awk '{ total += $14 + $15 } END { print total }' "${@/#//proc/}"; }
 
 run_reads() {
+  command -v redis-benchmark >/dev/null || { echo "the reads mode needs redis-benchmark in PATH" >&2; exit 1; }
   start_cluster --groups a=3 --no-witness --read-replicas "dr=$READ_REPLICA_COUNT"
   jq -nc 'range(50000) | {key: ("000000000000\(.)" | .[-12:]), value: {id: ., notes: ("cargo \(.) " * 20)}}' |
     quorate import - --table bookings >/dev/null
