@@ -13,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // drawReferenceWrite returns a put or a delete for the table events, and the put's reference, or -1.
@@ -83,7 +84,13 @@ func (s *scenario) mergeAfterMajorityLoss() {
 	s.startNodes(names)
 	s.waitForLeader(epoch + 1)
 	leader.mountDisk()
+	mergedCount := s.eventCounts["orphan_merged"] + s.random.IntN(8)
 	leader.start()
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 || s.eventCounts["orphan_merged"] > mergedCount })
+	if s.runFor(s.random.drawDuration(0, time.Millisecond)); len(s.state.Fences) > 0 { // A successor repeats the merge.
+		s.findLeader().process.control.Resign(metadata.Resignation{Epoch: s.state.Epoch, Successor: api.NoNode})
+		s.waitForLeader(epoch + 2)
+	}
 	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
 }
 
