@@ -91,14 +91,12 @@ func TestRecurringStallsOfTheSameReplicasCauseFewTransitions(t *testing.T) {
 	for _, test := range []struct {
 		timeout, stall, period time.Duration
 		nodes                  api.NodeSet
-		maxCount               int
 	}{
-		// Two of these stalls may be a noisy cluster's, and earn no long hold. So the third is a transition.
-		{150 * ms, 300 * ms, 2 * time.Second, 1 << faultyNode, 5},
-		{strictTimeout, 300 * ms, 2 * time.Second, 1 << faultyNode, 5},
-		{strictTimeout, 400 * ms, 2 * time.Second, 1 << faultyNode, 4},
-		{strictTimeout, 150 * ms, 1200 * ms, 1 << faultyNode, 4},
-		{strictTimeout, 400 * ms, 12 * time.Second, 0b11000, 4},
+		{150 * ms, 300 * ms, 2 * time.Second, 1 << faultyNode},
+		{strictTimeout, 300 * ms, 2 * time.Second, 1 << faultyNode},
+		{strictTimeout, 400 * ms, 2 * time.Second, 1 << faultyNode},
+		{strictTimeout, 150 * ms, 1200 * ms, 1 << faultyNode},
+		{strictTimeout, 400 * ms, 12 * time.Second, 0b11000},
 	} {
 		tr := newHealthyTrace(t, formatStrictScope(test.timeout))
 		for tr.elapsed < 2*time.Minute {
@@ -109,8 +107,8 @@ func TestRecurringStallsOfTheSameReplicasCauseFewTransitions(t *testing.T) {
 		recorded := tr.getRecording(t)
 		recorded.timeout = test.timeout
 		result := recorded.replay(t, PolicyPredictive)
-		assert.LessOrEqual(t, len(result.selectSpan(0, 2*time.Minute).listTransitions()), test.maxCount, test)
-		assert.LessOrEqual(t, transitions.CountPeakPerMinute(result.listTransitions()), test.maxCount, test)
+		assert.LessOrEqual(t, len(result.selectSpan(0, 2*time.Minute).listTransitions()), 4, test)
+		assert.LessOrEqual(t, transitions.CountPeakPerMinute(result.listTransitions()), 4, test)
 	}
 }
 
@@ -219,17 +217,25 @@ func TestCommonStallsCauseNoHoldOfADistantReplica(t *testing.T) {
 	assert.Equal(t, 1, tr.state.Step)
 }
 
-func TestHoldDecaysAfterFault(t *testing.T) {
+// measurePauseAfterFaults returns the degraded time in the second of a 40 ms pause, which comes quietTime after the
+// last of three faults of 3 s.
+func measurePauseAfterFaults(t *testing.T, quietTime time.Duration) time.Duration {
+	t.Helper()
 	tr := newHealthyTrace(t, strictText)
-	for range 3 {
+	for _, interval := range []time.Duration{20 * time.Second, 20 * time.Second, quietTime} {
 		tr.advanceTime(3*time.Second, setFaultyLatency(50*ms))
-		tr.advanceTime(20*time.Second, setFaultyLatency(0))
+		tr.advanceTime(interval, setFaultyLatency(0))
 	}
-	tr.advanceTime(flapInterval-19*time.Second, setFaultyLatency(0))
 	tr.degradedTime = 0
 	tr.advanceTime(time.Second, tr.pauseNodes(1<<faultyNode, 40*ms))
-	assert.Positive(t, tr.degradedTime)
-	assert.Less(t, tr.degradedTime, 40*ms)
+	return tr.degradedTime
+}
+
+// The third fault is recorded faultThreshold after its start at the latest. See also F732 in known_bugs_test.go.
+func TestThirdHoldEndsOneFlapIntervalAfterItsStart(t *testing.T) {
+	degradedTime := measurePauseAfterFaults(t, flapInterval-2*time.Second)
+	assert.Positive(t, degradedTime)
+	assert.Less(t, degradedTime, 40*ms)
 }
 
 func TestPoliciesTradeTimeoutsForTransitions(t *testing.T) {

@@ -165,24 +165,25 @@ func (s *stepState) updateHolds(
 ) (held api.NodeSet) {
 	nodes, minStall := definition.Rule.GetNodes(), definition.Timeout+minStallExcess
 	var totalNoise time.Duration
+	var overAllowance api.NodeSet
 	for node := range nodes.All() {
 		record := &s.replicas[node]
 		if record.budget.update(replicaLimit, elapsed, minStall, stalled.Contains(node)) {
-			faulty = faulty.With(node)
+			overAllowance = overAllowance.With(node)
 		}
 		record.reduceNoise(elapsed)
 		totalNoise += record.noise
 	}
 	// A failed replica would exhaust the shared allowance, and make each stall of another replica a fault.
-	stalled &^= faulty
+	stalled &^= faulty | overAllowance
 	if s.sharedBudget.update(sharedLimit, elapsed, minStall, !definition.Rule.IsMetBy(nodes&^stalled)) {
 		faulty |= stalled
 	}
 	for node := range nodes.All() {
-		record, isFaulty := &s.replicas[node], faulty.Contains(node)
+		record, isFaulty := &s.replicas[node], (faulty | overAllowance).Contains(node)
 		isQuiet := totalNoise-record.noise <= noiseMemory*maxNoisePercent/100
 		if isFaulty && isQuiet {
-			record.hold.recordFault(now, !definition.Rule.IsMetBy(nodes&^s.held))
+			record.hold.recordFault(now, record.getMinHold(!faulty.Contains(node)), !definition.Rule.IsMetBy(nodes&^s.held))
 		}
 		if isFaulty || record.hold.isActive(now) || (record.isRising(now) && isQuiet) {
 			held = held.With(node)

@@ -33,16 +33,17 @@ func (h *hold) isActive(now host.Time) bool { return now < h.endsAt }
 // isRepeated reports whether the hold is active, and longer than firstHold.
 func (h *hold) isRepeated(now host.Time) bool { return h.isActive(now) && h.duration > firstHold }
 
-// recordFault starts or renews the hold. If isStepHeld, the fault causes no transition, and need not last flapInterval.
-func (h *hold) recordFault(now host.Time, isStepHeld bool) {
-	if !h.isActive(now) {
+// recordFault starts or renews the hold, for at least minDuration. If isStepHeld, the fault causes no transition, and
+// need not last flapInterval. Faults within firstHold of each other count as one, even if the hold was shorter.
+func (h *hold) recordFault(now host.Time, minDuration time.Duration, isStepHeld bool) {
+	if now >= h.endsAt+max(firstHold-h.duration, 0) {
 		h.repeatCount++
 		if h.endsAt == 0 || now-h.endsAt >= flapInterval {
 			h.repeatCount = 0
 		}
 		// Two faults may be chance, so they get repeatedHold only if it would have prevented the second degrade.
 		isBridged := now-h.endsAt < repeatedHold-h.duration
-		h.duration = firstHold
+		h.duration = 0
 		if h.repeatCount >= 2 || (h.repeatCount == 1 && isBridged) {
 			h.duration = repeatedHold
 		}
@@ -50,6 +51,7 @@ func (h *hold) recordFault(now host.Time, isStepHeld bool) {
 			h.endsAt = now + flapInterval
 		}
 	}
+	h.duration = max(h.duration, minDuration)
 	h.endsAt = max(h.endsAt, now+h.duration)
 }
 

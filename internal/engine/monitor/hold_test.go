@@ -43,13 +43,21 @@ func TestStallsOfOneReplicaCauseFewTransitionsAtEveryPeriod(t *testing.T) {
 	}
 }
 
-func TestTwoDistantStallsEarnOnlyTheFirstHold(t *testing.T) {
+// See journal/bugs/f733-first-hold-ignores-the-stalls-interval.md.
+func TestTwoDistantStallsOfOneReplicaCauseNoHold(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
 	for range 2 {
 		tr.advanceTime(15*time.Second, tr.pauseNodes(1<<faultyNode, 400*ms))
 		tr.advanceTime(50*time.Second, tr.pauseNodes(1<<faultyNode, 400*ms))
 	}
-	assert.Less(t, tr.degradedTime, 4*(400*ms+firstHold))
+	assert.Less(t, tr.degradedTime, 4*400*ms)
+}
+
+func TestStallsWithinTheFirstHoldCountAsOneFault(t *testing.T) {
+	tr := newHealthyTrace(t, strictText)
+	tr.advanceTime(500*ms, tr.pauseNodes(1<<faultyNode, 400*ms))
+	tr.advanceTime(2*time.Second, tr.pauseNodes(1<<faultyNode, 400*ms))
+	assert.Zero(t, tr.state.Step)
 }
 
 // See journal/bugs/f313-scope-flaps-under-loss.md.
@@ -62,20 +70,28 @@ func TestTwoIsolatedPausesCostUnderTwoSeconds(t *testing.T) {
 	}
 }
 
-// See journal/bugs/f584-rare-stalls-hold-a-scope.md.
-func TestLongStallsOfDifferentReplicasCauseNoHold(t *testing.T) {
+// measureMovingStalls lets a random replica stall for 150 to 300 ms in each interval.
+func measureMovingStalls(t *testing.T, interval time.Duration) (degradedTime, stalledTime time.Duration) {
+	t.Helper()
 	tr := newHealthyTrace(t, strictText)
-	var stalledTime time.Duration
 	for count := 0; tr.elapsed < 3*time.Minute; count++ {
+		// Two first stalls of one replica would look like the start of a recurrence.
 		node := count + 1
 		if count >= 2 {
 			node = 1 + tr.random.IntN(nodeCount-1)
 		}
 		stall := tr.drawDuration(150*ms, 300*ms)
 		stalledTime += stall
-		tr.advanceTime(10*time.Second, tr.pauseNodes(1<<node, stall))
+		tr.advanceTime(interval, tr.pauseNodes(1<<node, stall))
 	}
-	assert.Less(t, tr.degradedTime, stalledTime)
+	t.Logf("degradedTime=%v stalledTime=%v", tr.degradedTime, stalledTime)
+	return tr.degradedTime, stalledTime
+}
+
+// See journal/bugs/f584-rare-stalls-hold-a-scope.md.
+func TestLongStallsOfDifferentReplicasCauseNoHold(t *testing.T) {
+	degradedTime, stalledTime := measureMovingStalls(t, 10*time.Second)
+	assert.Less(t, degradedTime, stalledTime)
 }
 
 func TestStallsAtRandomTimesCostUnderTwoPoints(t *testing.T) {
@@ -116,39 +132,52 @@ func TestFailedReplicaDoesNotSpendTheAllowanceOfTheOthers(t *testing.T) {
 	assert.Zero(t, tr.state.Step)
 }
 
-// Each replica earns its own hold within three of its stalls. See journal/bugs/f170-several-replicas-flap.md.
-func TestStallsOfSeveralReplicasInTurnStopCausingTransitions(t *testing.T) {
+// listTransitionsOfStallsInTurn lets stallingCount replicas stall in turn, one in each interval, for five minutes. The
+// times count from the first stall.
+func listTransitionsOfStallsInTurn(t *testing.T, stallingCount int, interval time.Duration) []time.Duration {
+	t.Helper()
+	tr := newHealthyTrace(t, strictText)
+	start := tr.elapsed
+	for count := 0; tr.elapsed < 5*time.Minute; count++ {
+		tr.advanceTime(interval, tr.pauseNodes(1<<(1+count%stallingCount), 450*ms))
+	}
+	times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
+	for i := range times {
+		times[i] -= start
+	}
+	return times
+}
+
+// See journal/bugs/f170-several-replicas-flap.md. The longer intervals are in known_bugs_test.go.
+func TestStallsOfSeveralReplicasInTurnCauseFewTransitions(t *testing.T) {
 	for stallingCount := 2; stallingCount < nodeCount; stallingCount++ {
-		for _, interval := range []time.Duration{1500 * ms, 6 * time.Second, 7 * time.Second, 10 * time.Second} {
-			period := time.Duration(stallingCount) * interval
-			if period > flapInterval {
-				continue // No replica's stalls recur.
-			}
-			t.Run(fmt.Sprint(stallingCount, interval), func(t *testing.T) {
-				t.Parallel()
-				tr := newHealthyTrace(t, strictText)
-				start := tr.elapsed
-				for count := 0; tr.elapsed < 5*time.Minute; count++ {
-					tr.advanceTime(interval, tr.pauseNodes(1<<(1+count%stallingCount), 450*ms))
-				}
-				times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
-				assert.LessOrEqual(t, times[len(times)-1], start+2*period)
-			})
-		}
+		t.Run(fmt.Sprint(stallingCount), func(t *testing.T) {
+			t.Parallel()
+			const interval = 1500 * ms
+			times := listTransitionsOfStallsInTurn(t, stallingCount, interval)
+			t.Log(times)
+			assert.LessOrEqual(t, len(times), 4)
+			assert.LessOrEqual(t, times[len(times)-1], time.Duration(2*stallingCount)*interval)
+		})
 	}
 }
 
+// countTransitionsOfRetransmissions also asserts that the transitions end early, and that the scope is restored.
+func countTransitionsOfRetransmissions(t *testing.T, meanInterval time.Duration) int {
+	t.Helper()
+	tr := newHealthyTrace(t, strictText)
+	tr.stallRandomNodes(2*time.Minute, meanInterval, func() time.Duration { return tr.drawDuration(200*ms, 250*ms) })
+	times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
+	assert.Less(t, times[len(times)-1], 15*time.Second, meanInterval)
+	assert.LessOrEqual(t, len(tr.events), 24, "a stall is no event; meanInterval=%v", meanInterval)
+	tr.advanceTime(repeatedHold+time.Second, setFaultyLatency(0))
+	assert.Zero(t, tr.state.Step, meanInterval)
+	return len(times)
+}
+
 func TestRetransmissionsOnAllLinksCauseFewTransitionsAndEvents(t *testing.T) {
-	// The first stalls of the last case are as far apart as those of a noisy cluster can be, which earn no hold.
-	for meanInterval, maxCount := range map[time.Duration]int{250 * ms: 4, 500 * ms: 4, time.Second: 7} {
-		tr := newHealthyTrace(t, strictText)
-		tr.stallRandomNodes(2*time.Minute, meanInterval, func() time.Duration { return tr.drawDuration(200*ms, 250*ms) })
-		times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
-		assert.LessOrEqual(t, len(times), maxCount, meanInterval)
-		assert.Less(t, times[len(times)-1], 15*time.Second, meanInterval)
-		assert.LessOrEqual(t, len(tr.events), 24, "a stall is no event; meanInterval=%v", meanInterval)
-		tr.advanceTime(repeatedHold+time.Second, setFaultyLatency(0))
-		assert.Zero(t, tr.state.Step, meanInterval)
+	for _, meanInterval := range []time.Duration{250 * ms, 500 * ms} {
+		assert.LessOrEqual(t, countTransitionsOfRetransmissions(t, meanInterval), 4, meanInterval)
 	}
 }
 
@@ -164,7 +193,7 @@ func TestHoldGrowsWithRepeatedFaultsAndStartsAgain(t *testing.T) {
 		{20 * time.Second, flapInterval},
 	} {
 		now := h.endsAt + fault.sinceRestore
-		h.recordFault(now, false)
+		h.recordFault(now, firstHold, false)
 		assert.Equal(t, fault.expected, h.endsAt-now, fault)
 	}
 }

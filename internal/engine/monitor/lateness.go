@@ -88,12 +88,27 @@ func (l *lateness) isRising(now host.Time) bool {
 	return l.risingAt != 0 && now-l.risingAt < riseDuration
 }
 
+// getMinHold returns the least hold for a fault. An isolated stall predicts no other, so it needs none. Stalls that
+// have exceeded the allowance together are expected to recur after the same gap.
+func (l *lateness) getMinHold(exceedsOnlyOwnAllowance bool) time.Duration {
+	switch {
+	case l.budget.isStalled && l.budget.gap > 0:
+		return firstHold + l.budget.gap
+	case exceedsOnlyOwnAllowance:
+		return 0
+	default:
+		return firstHold
+	}
+}
+
 // stallBudget is a leaky bucket of stalled time. A hold gives up all strict receipts, which is no remedy for stalls that
 // cost a few percent of them.
 type stallBudget struct {
 	// spent is at most the limit's allowance.
 	spent     time.Duration
 	isStalled bool
+	// idleTime has passed since the last stall. gap is the idleTime before that stall, or 0 if the allowance had refilled.
+	idleTime, gap time.Duration
 }
 
 // update takes whether a stall is in progress, and reports whether that is a fault. A stall has lasted for minStall by
@@ -101,10 +116,16 @@ type stallBudget struct {
 func (b *stallBudget) update(limit stallLimit, elapsed, minStall time.Duration, isStalled bool) (isFault bool) {
 	switch {
 	case !isStalled:
+		b.idleTime += elapsed
 		b.spent = max(b.spent-elapsed/limit.refillDivisor, 0)
 	case b.isStalled:
 		b.spent = min(b.spent+elapsed, limit.allowance)
 	default:
+		b.gap = 0
+		if b.spent > 0 {
+			b.gap = b.idleTime
+		}
+		b.idleTime = 0
 		b.spent = min(b.spent+minStall, limit.allowance)
 	}
 	b.isStalled = isStalled

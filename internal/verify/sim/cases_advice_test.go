@@ -174,8 +174,7 @@ func TestAdvicePredictsLatencyOfTimeoutBelowAStall(t *testing.T) {
 	s := newAdviceScenario(t)
 	drawStall := func(_ *rand.Rand, elapsed time.Duration) (string, time.Duration, time.Duration) {
 		if elapsed != time.Second {
-			// During the hold, a write is strict if a4 happens to confirm with the majority. No run predicts that of another.
-			return "a4", time.Millisecond, noiseInterval
+			return "", 0, 0
 		}
 		return "a4", 500 * time.Millisecond, 10 * time.Millisecond
 	}
