@@ -155,7 +155,6 @@ func TestStallsOfSeveralReplicasInTurnCauseFewTransitions(t *testing.T) {
 			t.Parallel()
 			const interval = 1500 * ms
 			times := listTransitionsOfStallsInTurn(t, stallingCount, interval)
-			t.Log(times)
 			assert.LessOrEqual(t, len(times), 4)
 			assert.LessOrEqual(t, times[len(times)-1], time.Duration(2*stallingCount)*interval)
 		})

@@ -24,7 +24,6 @@ func TestKnownBugF730StallsOfSeveralReplicasInTurnMakeAScopeFlap(t *testing.T) {
 			t.Run(fmt.Sprint(stallingCount, interval), func(t *testing.T) {
 				t.Parallel()
 				times := listTransitionsOfStallsInTurn(t, stallingCount, interval)
-				t.Log(len(times), transitions.CountPeakPerMinute(times), times[len(times)-1])
 				assert.Greater(t, len(times), 4)
 				if period := time.Duration(stallingCount) * interval; period <= flapInterval {
 					assert.LessOrEqual(t, times[len(times)-1], 2*period, "each replica is held from its third stall on")
@@ -45,8 +44,7 @@ func TestKnownBugF730RetransmissionsOfOneReplicaMakeAScopeFlap(t *testing.T) {
 		tr.advanceTime(ms+interval, tr.pauseNodes(1<<faultyNode, tr.drawDuration(200*ms, 250*ms)))
 	}
 	result := tr.getRecording(t).replay(t, PolicyPredictive)
-	t.Log(result, transitions.CountPeakPerMinute(result.listTransitions()))
-	assert.Greater(t, transitions.CountPeakPerMinute(result.listTransitions()), 4)
+	assert.Equal(t, 23, transitions.CountPeakPerMinute(result.listTransitions()), result.String())
 }
 
 // See journal/bugs/f731-frequent-stalls-hold-a-scope.md. Correct: degradedTime is below stalledTime.

@@ -62,6 +62,38 @@ func TestLaggingReplicaIsFedByItsGroupUntilItsLagStopsFalling(t *testing.T) {
 	require.Equal(t, a1, f.requestDirective(c3, f.log.Last.Index-5).Source)
 }
 
+// The lag of the majority extends the limit by at most MaxLiveLag, and only while it lasts.
+func TestReplicaLeavesTheLiveStreamOnceTheCohortDoesNotExplainItsLag(t *testing.T) {
+	const lagging = allReplicas &^ (1<<b1 | 1<<c1 | 1<<c2)
+	for name, endExtension := range map[string]func(f *leaderFixture){
+		"the cohort catches up": func(f *leaderFixture) { f.streamFrames(frameInterval, allReplicas.Without(c3)) },
+		"the lag exceeds twice the limit": func(f *leaderFixture) {
+			f.streamFrames(replicastate.MaxLiveLag, allReplicas&^lagging)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLeaderFixture(t, Options{})
+			confirmedIndex := f.log.Last.Index
+			keepReachable := func() {
+				for node := range lagging.All() {
+					if f.progress.Durable[node] == confirmedIndex {
+						f.confirmIndex(node, confirmedIndex)
+					}
+				}
+			}
+			for range 3 {
+				f.streamFrames(replicastate.MaxLiveLag/2, allReplicas&^lagging)
+				keepReachable()
+			}
+			require.Equal(t, a1, f.requestDirective(c3, confirmedIndex).Source)
+			require.False(t, f.progress.replicas[c3].isCatchingUp)
+			endExtension(f)
+			keepReachable()
+			require.NotEqual(t, a1, f.requestDirective(c3, confirmedIndex).Source)
+		})
+	}
+}
+
 func TestLaggingReplicasGetDifferentSources(t *testing.T) {
 	const lagging api.NodeSet = 1<<c1 | 1<<c2 | 1<<c3
 	f := newLeaderFixture(t, Options{})
