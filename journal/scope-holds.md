@@ -158,7 +158,9 @@ So a noisy cluster flaps as it does under timeouts alone: 1% loss on nine nodes 
 | Any replica's stall or fault renews a hold | The same 5 transitions under recorded loss, and under 2 points of difference with nine nodes |
 | 30 s from the previous restore, not from the degrade | Up to 7 transitions a minute from one replica |
 
-### Tests that state the choice
+### Tests that stated the choice
+
+These limits were looser than the earlier ones. [A later check](checks-0.5.0-monitor.md) changed the first hold, restored three of them, and made the others expected failures.
 
 | Test | Limit | Why |
 |---|---|---|
