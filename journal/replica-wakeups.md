@@ -121,7 +121,20 @@ It also hands each block of 8 KiB to a second goroutine over an unbuffered chann
 | Is bound to a batch thread from Pebble's `FlushBegin` | 909 |
 | The same, and so is the goroutine that writes its blocks | 1,463 |
 
-The next step is to repeat that on a quiet machine, and to compare the share of frames that take over 2 ms during each kind of flush.
+A repetition without steal, one run of 45 s, did not confirm the flush as the main cause. It was active for 10% of the slowest frames, against 8% of all. These shares of the frames took a replica over 2 ms:
+
+| The replica was in | Frames | Over 2 ms, % |
+|---|---|---|
+| No background work | 89,722 | 0.6 |
+| The flush as it is; with `Gosched`; with `sched_yield` | 1,025; 739; 1,446 | 1.5; 1.6; 1.0 |
+| The flush on a batch thread; with its writer too | 849; 3,037 | 0.2; 0.5 |
+| The drain; the index's growth | 13,038; 2,292 | 1.6; 1.5 |
+| Garbage collection | 167 | 8.4 |
+
+A batch thread removes the flush's excess and makes it two to three times as long. That excess is about a dozen of the 1,000 slow frames here, though four fifths of the flushes were treated, so it was not adopted. Two more runs had 27 and 33% steal.
+
+In the same sandbox, one pair of 15 s without steal gave p50; p99 of 6.1; 19.5 ms and 145 µs with `batch_interval` at its default, and 5.7; 16.0 and 115 µs with 1 ms. A second run of the default gave 4.8; 14.5 and 122 µs, and the other three had 20% steal or more.
+The default's own range is as large as the difference, so it stays.
 
 ## The peak
 

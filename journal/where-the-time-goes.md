@@ -89,3 +89,46 @@ The leader took 37 µs a write and read its disk 16,000 times a second. The caus
 
 This set then became too noisy to compare anything, with up to 4.6 of a machine's 8 cores stolen. Small data had 34.8; 164 and later 57.9; 365. One run through 200 routers, 20 on each machine of 4 cores, served 65,000/s.
 Its generators were 1.4 s late and it lost its leader, so it says nothing about the leader's links. In both long runs the leader handed over two or three times. It stayed in its group, as the ranks demand, until that group's three noisy machines had each led.
+
+## The second table: 5c44b1cf
+
+This follows the denser index, the monitor's new rule and the changes to the leader, the replicas and the router. It is a third set of machines, so compare each run with its model and not with the first table.
+The model and Quorate alternated, for 25 s each and without faults.
+
+| Run | Quorate: p50; p99 | The model | Ratio of p99 | Strict: Quorate; the model | Half of the nodes | 90% | The last | Why it was last |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 20.0; 100 | 22.6; 90 | 1.12 | 70%; 58% | 4.1; 7.9 | 6.7; 15.5 | 13.2; 95 | One machine with 3.3 cores of steal, for 83% of the writes |
+| 2 | 16.3; 79 | 19.9; 84 | 0.94 | 15%; 70% | 4.4; 9.3 | 10.3; 68 | 37.6; 293 | One with 4.8 cores of steal, for 84%. Its median was 34 ms, so most writes could not be strict |
+| 3 | 21.5; 45 | 22.4; 76 | 0.59 | 78%; 61% | 5.4; 11.5 | 7.9; 45 | 13.1; 106 | Two with 2.5 and 1.8 cores, for 70% |
+
+Nothing was refused. The steal moves within a minute, so these pairs cannot resolve two points of the strict share. Replays of recorded traces can: the monitor is within 0.1, 2.3 and 0.3 points of plain timeouts ([scope holds](scope-holds.md)).
+
+| Run 1, as a share of the machine's cores | Leader | Seven replicas | The last replica | One client machine |
+|---|---|---|---|---|
+| Computing | 27% | 12% | 12% | 11% |
+| Sending | 16% | 11% | 13% | 12%, with the generator |
+| Waiting for the disk | 1% | 2% | 2% | 0% |
+| Waiting for the host's CPU | 0% | 9% | 41% | 8% |
+| Idle, waiting for messages | 51% | 66% | 31% | 69% |
+| *The engine's loop was busy* | 49% | 13% | 18% | |
+
+A write of run 1 spent a mean of 5.3 ms in its generator and its earlier read, 0.9 in the router, 3.4 between router and leader, 0.8 in the leader, 4.4 waiting for a majority and **7.9 waiting for the last node**.
+The leader takes 24 to 27 µs a write, against 30 in the first table.
+
+One run of each other case, on the same machines. The model had 28; 82 before the first of them and 31; 117 after it, so the machines were noisier then.
+
+| Load | Served per second | p50; p99 | Leader: cores, loop | What gave way |
+|---|---|---|---|---|
+| 90 s with the pause and the leader's kill | 88,500; 1.6% refused | 28.4; ∞ | 2.5, 52% | Not diagnosed. Four data machines had 2.5 to 3.8 cores of steal, and the write gap was 297 ms |
+| The documents workload | 89,100; 1.0% refused | 45.6; ∞ | 4.8, 76% | The leader's CPU, at 53 µs a write |
+| 270,000/s | 235,000; 13% refused | 135; ∞ | 3.9, 72% | The wait for a majority, 52 ms on average; the leader had 2.4 idle cores |
+| 200 routers | All | 32.5; 150 | 3.0, 79% | Nothing. With 20 routers on each machine of 4 cores, the generators' p99 of lateness was 38 ms |
+| 10 routers, directly after | All | 25.6; 77 | 2.3, 53% | Nothing |
+
+## What stands in the way
+
+- **A healthy write is at the measured limit,** which is four to five times the counted one. The difference is the tunnels and the steal, and the model has it too.
+- **The long tail is the slowest machine.** `ALL CLUSTER` cannot move or repeat that node's work: its sync is what the rule asks for. The leader already moves relaying off it, and the timeout caps the wait.
+- **The leader is the one machine that Quorate keeps busy.** When steal takes its spare cores, a backlog builds faster than the survey for a handover ends, which is where the refusals of [thirty minutes](thirty-minutes.md) came from.
+  Its cost is spread thin: system calls for 1,000 frames a second and for each router, cache misses in the preparation, and no function above 5% besides the system calls. A larger `batch_interval` trades the first for latency.
+- **Not run:** 30 data nodes, TLS, and real network cards.
