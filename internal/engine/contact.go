@@ -6,6 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -24,7 +25,7 @@ type logAges struct {
 func (l *leader) describeContact(now host.Time) forward.Contact {
 	if !l.isServing {
 		// The store may be far behind the log.
-		return forward.Contact{WriteOutage: l.outage.cause}
+		return forward.Contact{WriteOutage: l.outage.cause, UniqueTables: l.engine.uniqueTables}
 	}
 	horizon, ages := l.engine.config.Store.GetRequestHorizon(), &l.logAges
 	if ages.markedAt != 0 {
@@ -40,5 +41,22 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 		ReplicatedIndex:       l.findReplicatedIndex(),
 		HasInteractiveClients: now < l.interactiveUntil,
 		HasParallelReads:      l.engine.config.Options.ParallelReads,
+		UniqueTables:          l.engine.uniqueTables,
 	}
+}
+
+// findUniqueTables returns forward.Contact.UniqueTables for state.
+func findUniqueTables(state *metadata.State) (tables forward.TableFilter) {
+	parents := map[api.TableID]bool{}
+	for i := range state.Tables {
+		if index := state.Tables[i].Index; index != nil && index.IsUnique {
+			parents[index.Parent] = true
+		}
+	}
+	for i := range state.Tables {
+		if table := &state.Tables[i]; parents[table.ID] {
+			tables |= forward.NewTableFilter([]byte(table.Name))
+		}
+	}
+	return tables
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 )
 
 // keyUses holds the keys that a set of requests writes and reads.
@@ -11,21 +12,54 @@ type keyUses struct {
 	writes, reads keySet
 	ranges        []*api.Request
 	// hasSnapshot says that every key is read.
-	hasSnapshot bool
+	hasSnapshot  bool
+	uniqueTables forward.TableFilter
+	// usedTables holds the tables of writes, reads and ranges, and readTables those for which readsTable was true.
+	usedTables, readTables map[string]bool
+}
+
+func newKeyUses(uniqueTables forward.TableFilter) *keyUses {
+	return &keyUses{
+		writes: keySet{}, reads: keySet{}, uniqueTables: uniqueTables,
+		usedTables: map[string]bool{}, readTables: map[string]bool{},
+	}
+}
+
+// readsTable reports whether the result of operation may depend on any row of its table, through a unique index.
+func readsTable(operation *api.Operation, uniqueTables forward.TableFilter) bool {
+	return operation.WritesKey() && operation.Kind != api.OpDelete && uniqueTables.MayContain(operation.Table)
+}
+
+func (u *keyUses) addKey(keys keySet, table, key []byte) {
+	keys[tableKey{string(table), string(key)}] = true
+	u.usedTables[string(table)] = true
+}
+
+func (u *keyUses) addWrites(request *api.Request) {
+	for i := range request.Operations {
+		if operation := &request.Operations[i]; operation.WritesKey() {
+			u.addKey(u.writes, operation.Table, operation.Key)
+		}
+	}
 }
 
 func (u *keyUses) addReads(request *api.Request) {
 	switch request.Kind {
 	case api.KindGet:
-		u.reads[tableKey{string(request.Table), string(request.Key)}] = true
+		u.addKey(u.reads, request.Table, request.Key)
 	case api.KindRange, api.KindQuery:
 		u.ranges = append(u.ranges, request)
+		u.usedTables[string(request.Table)] = true
 	case api.KindSnapshot:
 		u.hasSnapshot = u.hasSnapshot || createsSnapshot(request)
 	default:
 		for i := range request.Operations {
-			if operation := &request.Operations[i]; operation.ReadsKey() {
-				u.reads[tableKey{string(operation.Table), string(operation.Key)}] = true
+			operation := &request.Operations[i]
+			if operation.ReadsKey() {
+				u.addKey(u.reads, operation.Table, operation.Key)
+			}
+			if readsTable(operation, u.uniqueTables) {
+				u.readTables[string(operation.Table)] = true
 			}
 		}
 	}
@@ -39,7 +73,12 @@ func createsSnapshot(request *api.Request) bool {
 func (u *keyUses) conflictsWith(request *api.Request) bool {
 	used := keySet{}
 	for i := range request.Operations {
-		used[tableKey{string(request.Operations[i].Table), string(request.Operations[i].Key)}] = true
+		operation := &request.Operations[i]
+		table := string(operation.Table)
+		if u.readTables[table] || (u.usedTables[table] && readsTable(operation, u.uniqueTables)) {
+			return true
+		}
+		used[tableKey{table, string(operation.Key)}] = true
 	}
 	for key := range used {
 		if u.reads[key] || u.hasSnapshot {
@@ -52,14 +91,6 @@ func (u *keyUses) conflictsWith(request *api.Request) bool {
 type tableKey struct{ table, key string }
 
 type keySet map[tableKey]bool
-
-func (s keySet) addWrites(request *api.Request) {
-	for i := range request.Operations {
-		if operation := &request.Operations[i]; operation.WritesKey() {
-			s[tableKey{string(operation.Table), string(operation.Key)}] = true
-		}
-	}
-}
 
 func (s keySet) overlaps(request *api.Request) bool {
 	switch request.Kind {

@@ -22,10 +22,16 @@ import (
 // fails. Resent, the RANGE would show a later state than the GET, whichever keys they cover. So no read is resent once
 // a later read, condition, ADD or SNAPSHOT of its connection has been answered or logged. A SNAPSHOT reads every key.
 //
+// A write that stores a value in a table with a unique index has a condition on every row of that table: no other row has
+// the value. So it counts as a read of the whole table. The leader names those tables in each reply, because a node's
+// control state may lag, and a router's has no indexes. See journal/bugs/f647-duplicate-overtakes-a-read.md.
+//
 // A GET is the exception, if its row turns out to be unchanged since before the call: any position gives that reply.
 type orderCheck struct {
 	started  bool
 	sessions []*Session
+	// uniqueTables is Gateway.uniqueTables at the start, so that the outcomes of all relevant writes are queried.
+	uniqueTables forward.TableFilter
 	// queries maps the Tag of each unanswered OUTCOME to its write. Nothing else is sent until it is empty.
 	queries map[uint64]*Call
 	// outcomes lacks the writes whose OUTCOME is not known.
@@ -35,9 +41,19 @@ type orderCheck struct {
 var errOvertaken = api.Errorf(api.CodeRefused,
 	"the leader's reply was lost, and a resend would follow a later command of this connection")
 
+// updateUniqueTables keeps a table whose index was dropped, because an incomplete call may have used that index.
+func (g *Gateway) updateUniqueTables(current forward.TableFilter) {
+	if g.incompleteCount == 0 {
+		g.uniqueTables = 0
+	}
+	g.uniqueTables |= current
+}
+
 func (g *Gateway) startOrderCheck(now host.Time) {
 	check := &g.stream.orderCheck
-	*check = orderCheck{started: true, queries: map[uint64]*Call{}, outcomes: map[*Call]api.Outcome{}}
+	*check = orderCheck{
+		started: true, uniqueTables: g.uniqueTables, queries: map[uint64]*Call{}, outcomes: map[*Call]api.Outcome{},
+	}
 	for _, call := range g.queues.drainTo(nil) {
 		g.queues.push(call)
 		if call.nextInSession != nil && call.session.first == call && len(check.findOvertaken(call.session)) > 0 {
@@ -131,7 +147,7 @@ func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 			sent = append(sent, call)
 		}
 	}
-	later, hasLaterObservation := keyUses{writes: keySet{}, reads: keySet{}}, false
+	later, hasLaterObservation := newKeyUses(c.uniqueTables), false
 	for _, call := range slices.Backward(sent) {
 		outcome, isKnown := c.outcomes[call]
 		isOvertaken := later.conflictsWith(&call.Request) || (call.isRead() && hasLaterObservation)
@@ -141,7 +157,7 @@ func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 		isLogged := outcome == api.OutcomeCommitted || outcome == api.OutcomePending
 		mayTakeEffect := call.isWrite() && (!isKnown || isLogged || outcome == api.OutcomeInDoubt)
 		if mayTakeEffect {
-			later.writes.addWrites(&call.Request)
+			later.addWrites(&call.Request)
 		}
 		if outcome == api.OutcomeLost {
 			outcome = api.OutcomeConflict // The loss may hide one.
@@ -149,18 +165,19 @@ func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 		// A logged conflict is replayed, so it has read its keys as if it had been answered.
 		if mayTakeEffect || call.completed || outcome == api.OutcomeConflict || outcome == api.OutcomeCancelled {
 			later.addReads(&call.Request)
-			// Even a write without a condition can conflict, on a unique index.
-			hasLaterObservation = hasLaterObservation || call.observesState() || c.outcomes[call] == api.OutcomeConflict
+			hasLaterObservation = hasLaterObservation || call.observesState(c.uniqueTables)
 		}
 	}
 	return overtaken
 }
 
 // observesState reports whether the call's reply shows, or will show, something of the state at its position.
-func (c *Call) observesState() bool {
+func (c *Call) observesState(uniqueTables forward.TableFilter) bool {
 	if err := c.Response.Error; c.completed && err != nil {
 		return err.Code == api.CodeConflict
 	}
 	return c.isRead() || createsSnapshot(&c.Request) ||
-		slices.ContainsFunc(c.Request.Operations, func(operation api.Operation) bool { return operation.ReadsKey() })
+		slices.ContainsFunc(c.Request.Operations, func(operation api.Operation) bool {
+			return operation.ReadsKey() || readsTable(&operation, uniqueTables)
+		})
 }

@@ -6,30 +6,98 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 )
 
-// findOvertakenRead checks a GET that precedes a PUT of another key without a condition. outcomes has at most the PUT's.
-func findOvertakenRead(outcomes ...api.Outcome) (isOvertaken bool) {
-	put := &Call{Request: api.Request{
-		Kind: api.KindWrite, Operations: []api.Operation{{Kind: api.OpPut, Table: []byte("t"), Key: []byte("b")}},
-	}}
-	get := &Call{Request: api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("a")}}
-	get.firstSentAt, put.firstSentAt, get.nextInSession = 1, 1, put
-	check := orderCheck{outcomes: map[*Call]api.Outcome{}}
-	for _, outcome := range outcomes {
-		check.outcomes[put] = outcome
+func newDelete(key string) api.Request {
+	return api.Request{Operations: []api.Operation{{Kind: api.OpDelete, Table: []byte("t"), Key: []byte(key)}}}
+}
+
+func newUniqueContact(table string) forward.Contact {
+	return forward.Contact{UniqueTables: forward.NewTableFilter([]byte(table))}
+}
+
+// orderCase is a pipeline of two calls on different keys, whose leader fails.
+type orderCase struct {
+	earlier, later api.Request
+	// laterOutcome answers the OUTCOME of later. That of earlier is "not found". A later read is answered before the failover.
+	laterOutcome api.Outcome
+	// expectedCode is the error of earlier if table t has a unique index, or 0 for success.
+	expectedCode api.Code
+}
+
+// runFailover returns the call of c.earlier. The two leaders report oldContact and newContact.
+func (c orderCase) runFailover(t *testing.T, oldContact, newContact forward.Contact) *Call {
+	f, session := newFixture(t, Config{}), new(Session)
+	f.contact = oldContact
+	earlier, later := f.submitRequest(session, c.earlier), f.submitRequest(session, c.later)
+	if requests := f.receiveRequests(); !later.isWrite() {
+		f.answerRequests(requests[1:], nil)
 	}
-	return len(check.findOvertaken(&Session{first: get})) > 0
+	f.contact = newContact
+	f.setLeader(2)
+	for requests := f.receiveRequests(); len(requests) > 0; requests = f.receiveRequests() {
+		for _, request := range requests {
+			response := api.Response{Tag: request.Tag, Kind: request.Kind}
+			if request.Kind == api.KindOutcome && request.ID == later.Request.ID {
+				response.Outcome = c.laterOutcome
+			}
+			f.sendResponses(response)
+		}
+	}
+	f.requireSuccess(later)
+	require.True(t, f.done[earlier], "call is incomplete")
+	return earlier
 }
 
-// F647: a duplicate in a unique index shows the state, although its write has no condition.
-func TestLoggedConflictOfAnUnconditionalWriteOvertakesAnEarlierRead(t *testing.T) {
-	require.True(t, findOvertakenRead(api.OutcomeConflict))
-	require.False(t, findOvertakenRead(api.OutcomeCommitted))
+// F647: a write without a condition depends on other rows through a unique index.
+func TestResendKeepsItsOrderWithWritesThatUseAUniqueIndex(t *testing.T) {
+	putA, putB := newPut("a", 1), newPut("b", 1)
+	rangeOfB := api.Request{Kind: api.KindRange, Table: []byte("t"), Key: []byte("b"), Limit: 1}
+	rangeOfOtherTable := api.Request{Kind: api.KindRange, Table: []byte("other"), Limit: 1}
+	putOfOtherTable := newPut("b", 1)
+	putOfOtherTable.Operations[0].Table = []byte("other")
+	for name, test := range map[string]orderCase{
+		"get, logged conflict":      {newGet("a"), putB, api.OutcomeConflict, api.CodeRefused},
+		"get, pending":              {newGet("a"), putB, api.OutcomePending, api.CodeRefused},
+		"get, in doubt":             {newGet("a"), putB, api.OutcomeInDoubt, api.CodeRefused},
+		"get, lost":                 {newGet("a"), putB, api.OutcomeLost, api.CodeRefused},
+		"get, cancelled":            {newGet("a"), putB, api.OutcomeCancelled, api.CodeRefused},
+		"get, committed":            {newGet("a"), putB, api.OutcomeCommitted, api.CodeRefused},
+		"get, not logged":           {newGet("a"), putB, api.OutcomeNotFound, 0},
+		"get, delete":               {newGet("a"), newDelete("b"), api.OutcomeCommitted, 0},
+		"range of another table":    {rangeOfOtherTable, putB, api.OutcomeConflict, api.CodeRefused},
+		"put, put":                  {putA, putB, api.OutcomeCommitted, api.CodeUnknown},
+		"put, put not logged":       {putA, putB, api.OutcomeNotFound, 0},
+		"put, put of another table": {putA, putOfOtherTable, api.OutcomeCommitted, 0},
+		"put, delete":               {putA, newDelete("b"), api.OutcomeCommitted, api.CodeUnknown},
+		"delete, logged conflict":   {newDelete("a"), putB, api.OutcomeConflict, api.CodeUnknown},
+		"delete, delete":            {newDelete("a"), newDelete("b"), api.OutcomeCommitted, 0},
+		"put, get":                  {earlier: putA, later: newGet("b"), expectedCode: api.CodeUnknown},
+		"put, range":                {earlier: putA, later: rangeOfB, expectedCode: api.CodeUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The index exists throughout, is created during the call, or is dropped during it.
+			unique := newUniqueContact("t")
+			for _, contacts := range [][2]forward.Contact{{unique, unique}, {{}, unique}, {unique, {}}} {
+				err := test.runFailover(t, contacts[0], contacts[1]).Response.Error
+				if test.expectedCode == 0 {
+					require.Nil(t, err)
+				} else {
+					require.NotNil(t, err)
+					require.Equal(t, test.expectedCode, err.Code)
+				}
+			}
+			unrelated := newUniqueContact("unrelated")
+			require.Nil(t, test.runFailover(t, unrelated, unrelated).Response.Error, "table t has no unique index")
+		})
+	}
 }
 
-// This expected failure asserts the remainder in journal/bugs/f647-duplicate-overtakes-a-read.md.
-// Correct: if the table has a unique index, the read counts as overtaken until the write's outcome is known.
-func TestKnownBugF647OutcomeOfAnUnconditionalWriteIsNotQueried(t *testing.T) {
-	require.False(t, findOvertakenRead())
+func TestIdleGatewayForgetsADroppedUniqueIndex(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.reportContact(newUniqueContact("t"))
+	require.NotZero(t, f.gateway.uniqueTables)
+	f.reportContact(forward.Contact{})
+	require.Zero(t, f.gateway.uniqueTables)
 }

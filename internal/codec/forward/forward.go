@@ -101,7 +101,7 @@ type ReplyBatch struct {
 }
 
 // Contact describes the leader's log at the time of a reply. While the leader is not serving, it has
-// only WriteOutage.
+// only WriteOutage and UniqueTables.
 type Contact struct {
 	// Position is the end of the log.
 	Position api.Position
@@ -119,6 +119,8 @@ type Contact struct {
 	HasInteractiveClients bool
 	// HasParallelReads asks the gateway to send an EpochCheck with its reads. Once set, it stays set in the epoch.
 	HasParallelReads bool
+	// UniqueTables holds the tables that have a unique index. It is empty before api.ClusterVersion5, which has no index.
+	UniqueTables TableFilter
 }
 
 // MayPrecedeConfirmation reports whether a leader with Contact.HasParallelReads sends response at once.

@@ -13,8 +13,8 @@ import (
 // A reply batch is encoded as follows.
 //
 //	batch    = version router run number sequence sequenced settled credits position stale_index reserved
-//	            safe_index write_outage flags [unconfirmed_tag] [time] [names] [retention] [waiting] reset
-//	            response_count response... runs
+//	            safe_index write_outage flags [unconfirmed_tag] [time] [names] [retention] [waiting]
+//	            [unique_tables] reset response_count response... runs
 //	names    = name...                                                                        one for each slot
 //	response = kind tag reserved failed ( error | receipt | read | receipt read )             by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
@@ -38,6 +38,7 @@ const (
 	flagNodeNames
 	flagRetention
 	flagWaiting
+	flagUniqueTables
 )
 
 // EstimateResponseSize returns an upper bound on the encoded size of response.
@@ -156,7 +157,8 @@ func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 	contact := &batch.Contact
 	buffer = append(buffer, encodeFlag(contact.HasInteractiveClients, flagInteractiveClients)|
 		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(batch.NodeNames != nil, flagNodeNames)|
-		encodeFlag(batch.Retention.IsEnforced, flagRetention)|encodeFlag(!batch.Waiting.isEmpty(), flagWaiting))
+		encodeFlag(batch.Retention.IsEnforced, flagRetention)|encodeFlag(!batch.Waiting.isEmpty(), flagWaiting)|
+		encodeFlag(contact.UniqueTables != 0, flagUniqueTables))
 	if contact.HasParallelReads {
 		buffer = wire.AppendUint(buffer, batch.UnconfirmedTag)
 	}
@@ -171,11 +173,15 @@ func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 	if !batch.Waiting.isEmpty() {
 		buffer = appendWaiting(buffer, &batch.Waiting)
 	}
+	if contact.UniqueTables != 0 {
+		buffer = wire.AppendUint(buffer, uint64(contact.UniqueTables))
+	}
 	return buffer
 }
 
 func readFlags(reader *wire.Reader, batch *ReplyBatch) {
-	flags := readEnum(reader, flagInteractiveClients|flagParallelReads|flagTime|flagNodeNames|flagRetention|flagWaiting)
+	flags := readEnum(reader,
+		flagInteractiveClients|flagParallelReads|flagTime|flagNodeNames|flagRetention|flagWaiting|flagUniqueTables)
 	batch.Contact.HasInteractiveClients = flags&flagInteractiveClients != 0
 	batch.Contact.HasParallelReads = flags&flagParallelReads != 0
 	if batch.Contact.HasParallelReads {
@@ -195,6 +201,9 @@ func readFlags(reader *wire.Reader, batch *ReplyBatch) {
 	}
 	if flags&flagWaiting != 0 {
 		batch.Waiting = readWaiting(reader)
+	}
+	if flags&flagUniqueTables != 0 {
+		batch.Contact.UniqueTables = TableFilter(reader.Uint())
 	}
 }
 

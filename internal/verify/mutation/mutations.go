@@ -354,6 +354,11 @@ var mutations = []mutation{
 	{"age_gap_while_apply_stalls", "engine/contact.go", "max(horizon.StaleIndex, ages.marks.GetStaleIndex())", "horizon.StaleIndex"},
 	disableCondition("overtaken_get_is_unchanged", "gateway/order.go", "c.firstContact.Less(response.Version)"),
 	disableCondition("resent_read_is_in_order", "gateway/order.go", "call.isRead() && hasLaterObservation"),
+	disableCondition("unique_write_is_observation", "gateway/order.go", "readsTable(&operation, uniqueTables)"),
+	disableCondition("resend_precedes_unique_write", "gateway/keys.go", "u.readTables[table]"),
+	disableCondition("unique_write_precedes_its_table", "gateway/keys.go", "u.usedTables[table]"),
+	{"dropped_unique_index_is_kept", "gateway/order.go", "g.uniqueTables |= current", "g.uniqueTables = current"},
+	disableCondition("leader_names_unique_tables", "engine/contact.go", "parents[table.ID]"),
 
 	// Memory.
 	disableCondition("leader_without_memory_refuses", "engine/memory.go", "l.engine.log.Memory.Level >= api.MemoryExhausted"),
