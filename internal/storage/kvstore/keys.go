@@ -98,6 +98,8 @@ type span struct {
 	maxStepCount int
 	// expected lets a scan read its rows together.
 	expected scanSize
+	// permit, if set, is acquired before a scan reads a large row from the value log.
+	permit *largeRowPermit
 }
 
 func (s span) contains(key []byte) bool {

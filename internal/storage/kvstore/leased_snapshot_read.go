@@ -94,7 +94,9 @@ func (s *leasedSnapshot) GetRows(reads []storage.RowRead) (err error) {
 
 // ReadRange implements storage.Snapshot.
 func (s *leasedSnapshot) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
-	keys, page := newRangeSpan(query), rangePage{query: query}
+	page := s.rows.store.newRangePage(query)
+	defer page.permit.release()
+	keys := page.newSpan()
 	keys.maxStepCount = query.MaxStepCount
 	err = s.useRows(func(rows *resolvedRows) error { return rows.scan(keys, direction(query.Reverse), page.addRow) })
 	if err != nil {

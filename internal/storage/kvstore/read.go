@@ -53,6 +53,7 @@ type rangePage struct {
 	// byteCount is the size of the keys and decompressed values of rows.
 	byteCount int
 	next      []byte
+	permit    largeRowPermit
 }
 
 func (p *rangePage) addRow(rowKey, data []byte) error {
@@ -77,6 +78,7 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 	if p.rows == nil {
 		p.rows = make([]api.Row, 0, min(max(p.query.Limit, 1), maxReservedRowCount))
 	}
+	p.permit.acquireFor(len(data))
 	row := slices.Concat(key, value.Data)
 	p.rows = append(p.rows, api.Row{
 		Key: row[:len(key):len(key)], Value: row[len(key):], Version: value.Version, ExpiresAt: value.ExpiresAt,
@@ -84,9 +86,16 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 	return nil
 }
 
-func newRangeSpan(query storage.RangeQuery) span {
+// newRangePage returns a page whose permit the caller releases.
+func (s *Store) newRangePage(query storage.RangeQuery) *rangePage {
+	return &rangePage{query: query, permit: largeRowPermit{semaphore: s.largeRanges}}
+}
+
+func (p *rangePage) newSpan() span {
+	query := &p.query
 	keys := span{
 		lower: encodeTableKey(prefixRow, query.Table, query.Start), upper: encodeTableKey(prefixRow, query.Table, query.End),
+		permit: &p.permit,
 	}
 	// The row after the last one tells whether the range continues.
 	keys.expected = scanSize{min(query.Limit-query.SpareCount, math.MaxInt-1) + 1, cmp.Or(query.StopBytes, api.MaxRangeBytes)}
@@ -98,8 +107,9 @@ func newRangeSpan(query storage.RangeQuery) span {
 
 // ReadRange implements storage.Store.
 func (s *Store) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
-	keys := newRangeSpan(query)
-	page, isStopped := rangePage{query: query}, false
+	page := s.newRangePage(query)
+	defer page.permit.release()
+	keys, isStopped := page.newSpan(), false
 	err = s.useDatabase(func() error {
 		if !query.Spilled || s.spill == nil {
 			keys.maxStepCount = query.MaxStepCount

@@ -23,7 +23,7 @@ func (r resolvingReader) scan(keys span, order direction, visit func(key, value 
 	defer r.separated.reads.endRead(r.separated.reads.beginRead())
 	batch := scanBatchPool.Get().(*scanBatch)
 	defer scanBatchPool.Put(batch)
-	batch.begin(r.separated, keys.expected, visit)
+	batch.begin(r.separated, keys, visit)
 	err := r.base.scan(keys, order, batch.addEntry)
 	// The visitor may stop before the key at which the step limit has ended the scan.
 	if batch.err == nil && (err == nil || errors.Is(err, storage.ErrStepLimit)) && batch.visitEntries() != nil {
@@ -36,6 +36,7 @@ func (r resolvingReader) scan(keys span, order direction, visit func(key, value 
 type scanBatch struct {
 	separated *separatedRows
 	visit     func(key, value []byte) error
+	permit    *largeRowPermit
 	// err has ended the scan.
 	err error
 	// expected is what remains of the scan's. Once that is used up, a batch has up to maxCount entries.
@@ -56,8 +57,9 @@ type scanEntry struct {
 
 var scanBatchPool = sync.Pool{New: func() any { return new(scanBatch) }}
 
-func (b *scanBatch) begin(separated *separatedRows, expected scanSize, visit func(key, value []byte) error) {
-	b.separated, b.visit, b.err, b.expected, b.maxCount = separated, visit, nil, expected, minScanBatchCount
+func (b *scanBatch) begin(separated *separatedRows, keys span, visit func(key, value []byte) error) {
+	b.separated, b.visit, b.permit, b.err = separated, visit, keys.permit, nil
+	b.expected, b.maxCount = keys.expected, minScanBatchCount
 	b.clearEntries()
 }
 
@@ -83,6 +85,7 @@ func (b *scanBatch) addEntry(key, value []byte) error {
 	if pointer.id == 0 {
 		entry.value = b.copyBytes(value)
 	} else {
+		b.permit.acquireFor(pointer.size)
 		entry.lookupOffset = len(b.lookups)
 		b.lookups = append(b.lookups, valuelog.Lookup{ID: pointer.id, Key: entry.key})
 	}

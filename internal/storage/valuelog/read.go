@@ -103,6 +103,8 @@ type readBatch struct {
 	reads     []diskio.Read
 	memory    []byte
 	byteCount int
+	// largeMemory, if set, is from largeMemoryPool, and has those bytes instead.
+	largeMemory *[]byte
 	// cachedValues holds the values that cache had.
 	cachedValues []byte
 	// acquired and unkept are released after the reads.
@@ -122,6 +124,10 @@ type batchBlock struct {
 }
 
 var batchPool = sync.Pool{New: func() any { return new(readBatch) }}
+
+// largeMemoryPool serves the batches with a large record. Their memory would otherwise spread to every batch of batchPool,
+// which the reads of small records keep alive.
+var largeMemoryPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // ReadRecords visits, in order, the value of each lookup whose record exists, until visit returns an error. offset is
 // that of the lookup, and value is valid only during the call. The reads of several lookups run in parallel.
@@ -150,6 +156,7 @@ func (l *Log) readRecords(cache *scanCache, lookups []Lookup, visit func(offset 
 		if err = errors.Join(err, batch.releaseFiles()); err == nil {
 			err = batch.visitRecords(lookups, visit)
 		}
+		batch.releaseLargeMemory()
 	}
 	return err
 }
@@ -193,8 +200,13 @@ func (b *readBatch) isFull() bool {
 
 // readBlocks leaves each of reads with an error, or with the result of verifyBlock as its buffer.
 func (b *readBatch) readBlocks() {
-	b.memory = slices.Grow(b.memory[:0], b.byteCount)
-	unused := b.memory[:b.byteCount]
+	memory := &b.memory
+	if b.byteCount > maxBatchBytes+maxBatchBytes/2 {
+		b.largeMemory = largeMemoryPool.Get().(*[]byte)
+		memory = b.largeMemory
+	}
+	*memory = slices.Grow((*memory)[:0], b.byteCount)
+	unused := (*memory)[:b.byteCount]
 	for i, block := range b.blocks {
 		size := block.location.end - block.location.start
 		b.reads[i].Buffer, unused = unused[:size], unused[size:]
@@ -208,6 +220,14 @@ func (b *readBatch) readBlocks() {
 		if read.Err == nil && b.cache.addBlock(block.file.getID(), block.location, read.Buffer) {
 			_ = read.File.Prefetch(block.location.end, getReadaheadBytes(block.location)) // A read reports the error.
 		}
+	}
+}
+
+func (b *readBatch) releaseLargeMemory() {
+	if b.largeMemory != nil {
+		clear(b.reads)
+		largeMemoryPool.Put(b.largeMemory)
+		b.largeMemory = nil
 	}
 }
 
