@@ -49,4 +49,4 @@ A second loss during the build adds a second predecessor. A failover while the t
 ## Checks
 
 The simulator's check of every store now also requires that each unique value of each row is in the index or in a predecessor. `TestRebuiltUniqueIndexAcceptsOnlyValuesThatNoRowHas` produces the second and the third case with a rolled-back disk,
-has another failover during the fence, and writes while the build is stalled. Random seeds seldom combine a unique index, a fence and a pending loss, and no test runs this on real processes.
+has another failover during the fence, and writes while the build is stalled. Random seeds seldom combine a unique index, a fence and a pending loss, so [a later check](checks-0.5.0-reads.md#unique-values-during-a-rebuild) added a random scenario. No test runs this on real processes.
