@@ -1,6 +1,6 @@
 # F647: a resent read shows a later state than the duplicate that follows it
 
-Fixed. The bug was never released.
+Fixed, except for the two cases under "Not covered". The bug was never released.
 
 **Found by** simulator seed 910001813, one of 2,100.
 
