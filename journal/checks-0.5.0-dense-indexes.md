@@ -33,6 +33,7 @@ after two thirds of the run, and one was not written after the start. It compare
 | Nodes | `kill -9` | Writes; reads | Result |
 |---|---|---|---|
 | Three of 400 MiB, with 2 million other rows | 10, of which three at once | 323,008; 494,482 | All matched, and `verify` found the index equal to its rows |
+| Two of 400 MiB whose record indexes were full, and one of 700, with 6.8 million other rows | 3 | 230,977; 340,456 | All matched |
 
 ## Floods
 
@@ -46,8 +47,9 @@ The record indexes had their largest size. The figure is the highest resident me
 | Puts, `GET`s and `RANGE`s of 1 MiB together, from up to 4,500 connections | 391; killed with `GOMAXPROCS=16` | 554 |
 | The same with F715's permits, and `GOMAXPROCS=16`, for 90 s | 389 | |
 | The same with both parts of the fix | 377 | |
+| The fix, four processors and 6.8 million small rows, which overfill the index of 400 MiB; also with rows of 4 KB | 352 | 558 |
 
-**The margin at 400 MiB is thin.** In the last line the live heap still reached 214 MB, against a share of 160 MiB: 35 of requests, 29 of incomplete commands, 27 of peers' messages, 23 in the compressors and 17 in ranges.
+**The margin at 400 MiB is thin.** With the fix and `GOMAXPROCS=16`, the live heap still reached 214 MB, against a share of 160 MiB: 35 of requests, 29 of incomplete commands, 27 of peers' messages, 23 in the compressors and 17 in ranges.
 The queues are at their minimum there, and no bound covers their sum. The floods of large reads also caused elections, on cores that the client and other tests shared.
 
 ## The time of the tests
