@@ -13,4 +13,4 @@ failover and resends and the glossary were written.
 | The README's fifth promise seemed to exclude the loss of an `ANY 2` write | The next sentence gives that example |
 | The README's first degraded write said `monitor`, and the architecture's `timeout` | The README names both |
 | "The best reported log", "a write whose rule restarted nodes meet", "any half", the count after a power loss, "some aborted writes", "windows" | Each has a definition or an example |
-| The data plane's paragraph on a decision with a single copy; the window of the monitor's 5%; one "That" in the command reference | Not changed yet |
+| The data plane's paragraph on a decision with a single copy; the window of the monitor's 5%; one "That" in the command reference | The data plane's page defines a proof, and gives each hard rule a reason or an example. The guide states the allowance's refill and the noise's 10 s, and the reference names its subject. No reader has tried the new text |
