@@ -782,3 +782,281 @@ Single runs at ff8ffa6c on tmpfs, with nine data nodes and six routers unless st
 With about 50% steal, nearly every case of `TestOneDiskFaultAbandonsNoAcknowledgedWrite` timed out: 32 clusters of six nodes shared one process, and a node took up to 20 s to start.
 A profile had 75% of the samples in the kernel's cross-CPU calls and spin locks. The sweep now runs six clusters at a time, with the same cases and timeouts. I did not find which mapping calls cause that. It did not end the failures: see [F604](bugs/f604-fence-stays-in-the-disk-fault-sweep.md).
 `TestInterruptEndsACommandThatWaitsForStandardInput` assumed that `import` commits a transaction before it reads on, which the parallel import does not. It now waits for that commit. Neither change has had a second review.
+
+## The published runs of 0.5.0
+
+Two 32-core machines, on tmpfs. The six faults ran at 1395c07a, as five calls of `run-faults.sh` with `REPETITIONS=2`. No run is omitted, and none had an error or a failed check.
+
+| Fault | Run | p50 | p99 | Worst window | Strict, % | Steal, % |
+|---|---|---|---|---|---|---|
+| Kill | 1 | 7.2 | 37.9 | 54.3 | 95.64 | 3.5 |
+| Kill | 2 | 5.5 | 17.9 | 22.5 | 88.85 | 0.1 |
+| Kill | 3 | 4.9 | 14.2 | 20.7 | 100 | 0.2 |
+| Kill | 4 | 5 | 15.1 | 21.5 | 100 | 0.3 |
+| Kill | 5 | 12.3 | 36.9 | 53.2 | 100 | 22.9 |
+| Kill | 6 | 12.7 | 42.5 | 75.8 | 93.91 | 22.7 |
+| Kill | 7 | 10.1 | 60.9 | 105.5 | 98.62 | 18.6 |
+| Kill | 8 | 11 | 32 | 44 | 96.61 | 20.2 |
+| Kill | 9 | 13.2 | 41.5 | 49.7 | 100 | 22.5 |
+| Kill | 10 | 12.5 | 47.1 | 98.3 | 87.68 | 20.5 |
+| Pause | 1 | 6 | 18.9 | 30.5 | 100 | 1.3 |
+| Pause | 2 | 5.3 | 15.5 | 21.5 | 100 | 0.1 |
+| Pause | 3 | 4.9 | 14.1 | 20 | 100 | 0.1 |
+| Pause | 4 | 9.3 | 29.4 | 38.4 | 100 | 16.9 |
+| Pause | 5 | 11.8 | 45.1 | 97.3 | 100 | 22.5 |
+| Pause | 6 | 5.5 | 16.6 | 27.1 | 100 | 1.2 |
+| Pause | 7 | 9 | 32.8 | 67.6 | 99.91 | 17.7 |
+| Pause | 8 | 8.1 | 22.8 | 28.9 | 100 | 15.5 |
+| Pause | 9 | 11.6 | 36.9 | 60.9 | 100 | 23.2 |
+| Pause | 10 | 11.9 | 32 | 35.3 | 100 | 22.3 |
+| Slow disk | 1 | 5.8 | 19.5 | 25.1 | 100 | 0.2 |
+| Slow disk | 2 | 5.6 | 17.2 | 22.5 | 100 | 0.1 |
+| Slow disk | 3 | 5.3 | 15.7 | 21.8 | 100 | 0.1 |
+| Slow disk | 4 | 9.6 | 24.6 | 26.6 | 100 | 20.2 |
+| Slow disk | 5 | 11.5 | 102.4 | 174.1 | 98.34 | 22.4 |
+| Slow disk | 6 | 6 | 20.5 | 25.9 | 100 | 3.1 |
+| Slow disk | 7 | 11.4 | 35.3 | 60.9 | 100 | 22.4 |
+| Slow disk | 8 | 6.1 | 18.2 | 24.1 | 100 | 3.2 |
+| Slow disk | 9 | 9.6 | 27.1 | 37.4 | 100 | 20.2 |
+| Slow disk | 10 | 14.5 | 60.9 | 123.9 | 100 | 21.4 |
+| Slow link | 1 | 5.6 | 15.6 | 21 | 100 | 0.5 |
+| Slow link | 2 | 5.7 | 15.7 | 21.2 | 100 | 0.1 |
+| Slow link | 3 | 24.3 | 85 | 120.8 | 99.43 | 25 |
+| Slow link | 4 | 30.5 | 86 | 109.6 | 93.51 | 25.2 |
+| Slow link | 5 | 12 | 34.8 | 43 | 99.97 | 19.4 |
+| Slow link | 6 | 14.5 | 36.9 | 43 | 100 | 20.2 |
+| Slow link | 7 | 5.7 | 16 | 19.5 | 100 | 0.7 |
+| Slow link | 8 | 17.2 | 44.5 | 52.7 | 98.75 | 22.4 |
+| Slow link | 9 | 6.9 | 24.3 | 36.4 | 99.93 | 5.4 |
+| Slow link | 10 | 13.1 | 38.4 | 49.2 | 99.89 | 18.8 |
+| Bandwidth cap | 1 | 5.7 | 16.6 | 23.8 | 100 | 0.2 |
+| Bandwidth cap | 2 | 6 | 17.7 | 24.1 | 100 | 0.3 |
+| Bandwidth cap | 3 | 17.9 | 49.7 | 71.7 | 98.63 | 25.1 |
+| Bandwidth cap | 4 | 17.7 | 52.2 | 79.9 | 99.05 | 24.1 |
+| Bandwidth cap | 5 | 13.6 | 45.6 | 95.2 | 100 | 22.5 |
+| Bandwidth cap | 6 | 16 | 46.6 | 62.5 | 99.48 | 22.7 |
+| Bandwidth cap | 7 | 13.2 | 47.6 | 84 | 100 | 19.9 |
+| Bandwidth cap | 8 | 16.3 | 42.5 | 52.2 | 100 | 22.6 |
+| Bandwidth cap | 9 | 5.7 | 16.4 | 23.6 | 100 | 0.1 |
+| Bandwidth cap | 10 | 15.9 | 43.5 | 54.3 | 100 | 22.9 |
+| Flapping | 1 | 5.5 | 15.6 | 20.5 | 100 | 0.2 |
+| Flapping | 2 | 5.5 | 15.7 | 20.7 | 100 | 1.6 |
+| Flapping | 3 | 18.9 | 72.7 | 118.8 | 98.11 | 25.5 |
+| Flapping | 4 | 20.7 | 60.9 | 74.8 | 99.85 | 21.3 |
+| Flapping | 5 | 13.2 | 36.9 | 56.8 | 100 | 21.4 |
+| Flapping | 6 | 15.6 | 41.5 | 48.6 | 100 | 19.4 |
+| Flapping | 7 | 13.7 | 39.4 | 50.7 | 100 | 21.9 |
+| Flapping | 8 | 16.9 | 51.2 | 68.6 | 99.68 | 22.9 |
+| Flapping | 9 | 9.9 | 30.7 | 37.4 | 100 | 14.5 |
+| Flapping | 10 | 18.4 | 50.2 | 60.9 | 99.97 | 22.4 |
+
+Five of the ten kills had under 97% strict receipts: four second kills on their cluster, and the first run of all. The cause was not examined.
+At the same commit, TLS had worst windows of 68.6 and 51.2, 99.82 and 99.89% strict receipts, and 69 µs a write in the routers. Documents took 265 µs a write at 70,000/s and 288 at 90,000, with 83 and 75% strict receipts.
+
+The 90 s runs alternated bbe9588a with fe894022. Their p99.9 was 508, 434 and 340, against 217, 236 and 197. The worst window of the first run of 0.4.0 began at 71.5 s.
+The timeline has 100 ms intervals, so the worst 1 s p99 before the kill was not recorded; the worst interval is its upper bound.
+
+| Measure | This release | 0.4.0 |
+|---|---|---|
+| p50 | 6.1, 6.3, 5.1 | 8.1, 7.7, 5.8 |
+| p99, including the failover | 18.4, 18.9, 15.1 | 186, 156, 40 |
+| Median of the 100 ms intervals' p99 | 15.6, 16.1, 13.1 | 17.2, 16.3, 13.2 |
+| Highest p99 of any 100 ms in the first 50 s | **32, 40**, 26 | 65, 72, 36 |
+| The same from the pause to 15 s after it | **32, 40**, 26 | 41, 26, 27 |
+| Worst window; at the failover, except in 0.4.0's first run | 256, 279, 242 | 803, 680, 541 |
+| Write gap | 188, 207, 180 | 185, 204, 227 |
+| Strict receipts outside the faults, % | 100, 100, 100 | 99.99, 100, 100 |
+| CPU per write outside the generators, µs; the target is 115 | **142, 146, 131** | 201, 186, 183 |
+| Steal, % | 1.4, 0.3, 0 | 0.6, 2.2, 0 |
+
+0.4.0 ran with `--skip-cluster-checks`, which omits the final scans of all rows.
+
+## Figures of earlier builds
+
+The first two sections are of development builds of 0.5.0. The others are of 0.3.0 unless they name another release, and † marks a still earlier build.
+
+### Earlier: The main job on tmpfs
+
+One machine, six routers, 90 s. A sync on tmpfs is free. A replica is paused from 15 to 19 s, and the leader is killed at 55 s. The releases alternated, each with its own generator.
+No request failed, and every answer check passed.
+
+```sh
+quorate dev --dir /dev/shm/q --no-proxy --routers 6 --set log_retention=256MiB &
+quorate bench --dir /dev/shm/q --connections 60000 --rate 90000 --duration 90s --warmup 3s --fault 'pause replica@15s+4s' --fault 'kill leader@55s+5s'
+```
+
+| Measure | This release | 0.4.0 |
+|---|---|---|
+| p50 | 5.3, 5.1, 4.7 | 11.6, 6.5, 6.0 |
+| p99, including the failover | 15.6, 15.2, 14.2 | 447, 27, 45 |
+| Highest p99 of any 100 ms from the pause to 15 s after it | 29, 27, **32** | 77, 28, 28 |
+| Worst window, at the failover | 258, 238, 211 | 1,016, 336, 508 |
+| Write gap | 209, 200, 171 | 201, 180, 266 |
+| Strict receipts outside the faults, % | 100, 100, 99.99 | 90.17, 99.95, 100 |
+| CPU per write outside the generators, µs; the target is 115 | **162, 161, 156** | 186, 181, 184 |
+| Steal, % | 1.9, 1.1, 0.1 | 8.6, 0.8, 0.3 |
+
+0.4.0 ran with `--skip-cluster-checks`, which omits the final scans of all rows.
+
+### Earlier: Large data on three nodes
+
+`run-large.sh`: three data nodes on one disk, four routers, and a switchover halfway through 30 or 50 s. The 18 million rows took 9 to 14 GB. [The journal](large-data-after-the-budget.md) has every run and the profiles.
+
+| Rows | Memory, MiB | Writes/s | p99 | Refusals | Steal, % |
+|---|---|---|---|---|---|
+| 200,000 | 700 | 60,000 | 17, 15 | None | 0.9, 0.1 |
+| 18 million | 700 | 60,000 | **207, 25** | None | 8.7, 0.1 |
+| 18 million | 700 | 90,000 | **182, 332** | None; **11,834** | 0.3, 0.4 |
+| 18 million | 1,500 | 90,000 | 21 | None | 0.2 |
+
+With 700 MiB, the record index has room for only half of those rows. The journal has the costs of [one store](value-log.md).
+
+### Earlier: Separate machines
+
+The model sends the same traffic and syncs without a database. The first two sets alternated 0.2.0 with a build that predates the present admission, monitor and reads.
+
+| Set | Measure | Quorate | 0.2.0 | Model |
+|---|---|---|---|---|
+| One starved replica, 150 s † | p99 | 45, 100, 110 | 168, 113, 152 | |
+| | Strict, % | 5, 0.5, 8 | 1, 0.2, 45 | |
+| Noisy, 300 s † | p99 | **393, 254**, with 106,449 and 19,380 refusals at the start | 120, 94 | 33 |
+| | Strict, % | 96, 34 | 54, 28 | 95 |
+| The present design, one starved replica, 70 s | p50; p99; worst window | 16; 47; 99, with no refusal | | |
+| | Strict, % | 6 | | |
+
+The targets, a strict share within 1 point of the model and twice its p99, are **missed** or not shown.
+
+### Earlier: One machine
+
+| Measure | Target | Quorate | 0.2.0 |
+|---|---|---|---|
+| 90 s with a paused replica: worst window | 30 | **∞, ∞, ∞** | 582, ∞, ∞ |
+| The same: refusals, in 1,000 | 0 | **785, 315, 334** | 0, 422, 360 |
+| The same: strict, % | 99.9 | **9, 42, 24** | 61, 15, 19 |
+| The same: CPU per write, µs | 110 | **147, 152, 144** | 185, 178, 183 |
+| Peak, direct, in 1,000/s | 300 | **99, 87, 90** | 113, 96, 103 |
+| 256 puts in flight under `all`, in 1,000/s | | **37, 35, 38** | 52, 55, 56 |
+| p99 at 100 writes/s, direct | 4 | **7.5, 6.5, 6.0** | 8.3, 8.3, 7.0 |
+
+Both versions' 90 s runs waited mostly for the replicas' confirmations, although 15 s of syncs without a database had a p99 of 4.
+On another VM, healthy runs of 18 s on earlier code had a p99 of 17, 15 and 15.
+
+The worst window in 10 s under a replica's other faults †, with the CPU steal in brackets. The target of 30 was met **only with little steal, and never under the cap**. ∞ means refusals.
+
+| Fault | Quorate | 0.2.0 |
+|---|---|---|
+| Kill | ∞ (38%), 24 (2%), 52 (13%) | ∞ (37%), 279 (24%), 34 (0%) |
+| Slow disk | ∞ (31%), 28 (0%), 69 (4%) | ∞ (41%), ∞ (28%), 71 (0%) |
+| Slow link | 106 (17%), 23 (0%), 91 (11%) | ∞ (30%), ∞ (33%), 27 (0%) |
+| Bandwidth cap | 111 (17%), 50 (0%), 96 (9%) | ∞ (24%), 426 (23%), 166 (8%) |
+| Flapping | 274 (17%), 23 (0%), 74 (9%) | 418 (16%), 631 (22%), ∞ (30%) |
+
+Puts of 1 KB that all nine nodes sync †, in 1,000/s; medians of three. The target is three times Valkey.
+
+| In flight | 256 | 2,048 | 16,384 |
+|---|---|---|---|
+| Quorate | **38** | 145 | 251 |
+| Valkey 9.1 | 14 | 39 | 62 |
+
+In earlier runs, PostgreSQL 18 peaked at 20, and etcd 3.4, which needs only a majority, at 26.
+
+### Earlier: The monitor and the leader
+
+![Latency, lag and the rule met while the leader's group is cut off](../docs/plots/network-split.svg)
+
+| Situation | Target | One machine, 8,000 connections (`tools/flowcontrol/run-monitor.sh`) | Separate machines, with an earlier rule |
+|---|---|---|---|
+| Healthy: strict at 2,000; 40,000; 90,000 writes/s | 99.9% | 100 each; 100, **99.86**, 100; 100, 99.95, **99.52** | |
+| Points lost against `monitor_policy=timeout` | 0.5 | At most 0.14 | 0.1 to **0.9** in replays |
+| Stalls move between nodes | No hold | None | |
+| A replica is paused, killed or delayed: skipped after | 25 | 20 to 25; once **30** in nine runs | 18 to **93** |
+| Its link is capped | 25 | **26**, 25, **29** | |
+| Timeouts per fault | 2,000 | 235 to 1,177 | |
+| Lag swings: transitions a minute | 4 | 4 | 2 |
+| A fault ends: strict after catch-up | 2 s; 15 s after repeated ones, or in 0.4.0 up to a minute after three in a minute | 1.0 s; 8 to 12 s | 0.7 to 1.0 s |
+| The leader's link is 50 ms slower: handover | 5 s, no error | 2.7 s, no error | 3 s, no error |
+| The leader gets a third; a fifth of its CPU | The same, for a quarter | 3 s, no error; 3 s, **11,000 to 29,000 errors** | |
+| Handovers in 30 healthy minutes | None | None at 400 writes/s, on a shared machine | |
+
+### Earlier: More data than memory
+
+One run of the main job for 30 minutes on separate machines, with about 9 GB of rows and 900 MiB of memory per node, page cache included. Rows are steady, keys are UUIDs, and a tenth of them
+are uniform over all rows. One node was wiped midway. [The journal](thirty-minutes.md) has the settings and the stages.
+
+| Measure | Target | Measured |
+|---|---|---|
+| Success | 100% | **99.55%**. Refusals fell in three minutes, most of them while the wiped node caught up |
+| p99 | 1.5 times the 47 with small data | **496**; the median was 34, half of it for cold reads |
+| Store; memory | Under twice the rows, and level | 12 to 16 GB, with a level compaction debt; at most 690 MiB |
+| Rebuild | 100 MB/s, and it catches up | 209 MB/s; streaming about 95 s after the wipe |
+
+One store at three sizes, by `BenchmarkStore` with 3 GiB of memory and 15 million further writes; [E] is [extrapolated](store-steady-state.md):
+
+| Rows loaded | 1.6 million | 9 million | 48 million | 2 billion [E] |
+|---|---|---|---|---|
+| Disk at the end | 5.5 GB | 7.2 GB | 21 GB | 1.0 to 1.3 TB |
+| CPU per write, µs | 6.3 | 9.0 | 12.7 | 20 to 45 |
+| Bytes written per write | 446 | 644 | 788 | 1,400 to 1,800 |
+| File reads per write | 0.36 | 0.66 | 0.56 | 0.6 to 2 |
+| Open; row filter ready | 1.9 s; 5 s | 3.7 s; 10 s | 10.4 s; 37 s | 15 s or more; 20 minutes |
+
+[Long operations](long-operations.md) and [rebuilds](rebuild-convergence.md), with all nodes on four shared cores and about 1 GB each:
+
+| Operation | Speed | p99 during it; the rebuild's target is 1.2× |
+|---|---|---|
+| Rebuild; across 30 ms (target 100 MB/s) | 162 to 203; 177 to 190 MB/s | 1.7×, **missed**; not measured |
+| `verify`; backup; restart | 18 to 28; 13 to 22; 2 to 7 s | 0.8 to 1.5×; 1.0 to 1.6×; 0.7 to 1.3× |
+| Table drop; mass expiry | 0.1 s; 30,000 rows/s | 1.4 to 2.8×; 1.0 to 2.5× |
+
+### Earlier: Overload and isolation
+
+With go-redis pools at 70% of capacity, and by `quorate bench interference --routers 1`, on five cores of a shared machine with CPU steal.
+
+| Target | Measured |
+|---|---|
+| 95% goodput within 3 s of a stall, failover or burst; 5 s with TLS | Reached in 24 of 24 runs. **6 had a later second below it**, down to 84%, as had 1 of 6 without a fault |
+| The same for 6,000 TLS connections on one router core | **Missed in 3 of 3**, with 18 cores for the clients: 53, 91 and 81% in the tenth second |
+| A router under 500 MiB | 435 |
+| No error for another user beside an input that exhausts a limit | None in 61 runs of 35 inputs |
+| That user's p99 at most doubles | **Missed for 4 of 35**: pipelined `ADD`s 3.4 times, held `AWAIT`s 3.2, waits for 1 MiB changes 2.2, a busy table's consumers just over 2. 4 MiB pages: 1.2. These are medians of three runs; 22 inputs ran once |
+
+### Earlier: Operations
+
+At 40,000 writes/s.
+
+| Measure | Target | Measured |
+|---|---|---|
+| Change of p99 beside the archiver; backups † | Under 20% | +3, −12, −8%; +4, +6, +16% |
+| Beside full exports, without a limit on their rate † | Under 20% | **+22, +20**, +16% |
+| Replay of an archive, 1,000/s † | 300 | 565, 623, 530 |
+| Strict share after `scope advise`, against its prediction, at 1,000 writes/s | 0.5 points | 0.14 to 0.32 in six pairs; **up to 5.7** on a busy machine |
+| Rolling upgrade, back and forward, on separate machines | No error; gap 100 | No error. In six handovers, a router's median gap was 63, 67, 93, **137, 258 and 285**, and the longest **587** |
+| The same on one machine with about 20% steal | The same | **464,802 and 148,217 refusals; gaps of 369 and 190** |
+
+### Earlier: Interfaces
+
+Medians of one request at a time †, by `quorate bench interfaces` on three nodes of a shared machine. The command line includes the start of its process.
+
+| Request | RESP | HTTP | Go client | Command line |
+|---|---|---|---|---|
+| `GET`, 200 B | 0.75 | 1.3 | 0.9 | 41 |
+| `GET AT`, 200 B | 0.19 | 0.57 | 0.24 | 47 |
+| `GET`, 1 MiB | 3.3 | 5.5 | 4 | 65 |
+| `RANGE`, 10,000 rows | 19 | 27 | 26 | 106 |
+| `CHANGES`, 10,000 | 30 | 24 | 42 | 151 |
+| `PUT`, 200 B | 0.82 | 1.3 | 0.97 | 50 |
+| `PUT`, 1 MiB | 9 | 12 | 7.5 | 56 |
+| `TXN`, 1,000 puts | 5.8 | 8.1 | 6.1 | |
+
+### Earlier: Correctness
+
+| Check | Result |
+|---|---|
+| Development builds of 0.5.0: [a model-written check](checks-0.5.0-histories.md) of 54 histories, 25 with `value_log` | In 10.4 million commands under about 3,500 faults, no write was lost while a holder's disk survived, and none of 327,637 IDs with a final error committed. All 493 lost writes were listed. It found F392 to F394 |
+| The same builds: 85,000 simulator seeds from 100,000,000 | One failed, through an error of the oracle |
+| 0.4.0: 630,000 simulator seeds, 130,000 from 91,000,000 and 500,000 from 93,000,000 | **Four failed** (F292 to F295, which are fixed), and one more did through a fault of the oracle. 4,704 end in need of `recover`, and skip some checks |
+| 0.4.0 at 377b15ed: a model-written check of 16 histories on real processes | No violation in 636,898 commands under 1,662 faults, of which 144 were power losses. 43 writes were lost with every disk that had confirmed them, and `LOSSES` covered each |
+| 0.4.0 at 377b15ed: an upgrade from 0.3.0, a return and `upgrade finalize`, under load and kills | None of 26,019 acknowledged writes is lost |
+| 0.3.0: the fault suite, every scenario | No violation in two runs, with 1.87 million replies. The longest write gap was 388 for one failed node, and 473 for a minority. Beside another benchmark, **618** exceeded the limit of 600 |
+| Power loss of all separate machines, of which two stay down † | None of 1.29 million receipts lost; writes stopped for 6.7 s. Two absent data nodes now need `declare-lost` |
+| 0.3.0: [an independent, model-written check](independent-check.md) | No violation in 1.13 million calls under 168 faults, after the last fix |
