@@ -55,7 +55,7 @@ Option 4 is in use. Against the other policies, on 127 s of the sine trace:
 
 ## Real processes
 
-Ten processes on one 32-core VM, at 40,000 `booking` writes/s with bursts to 90,000. [Monitor](../docs/results.md#the-monitor-and-the-leader) has the method.
+Ten processes on one 32-core VM, at 40,000 `booking` writes/s with bursts to 90,000. [Monitor](measurement-log.md#earlier-the-monitor-and-the-leader) has the method.
 Three defects showed that no synthetic trace had.
 
 ### All nodes drained their write buffers at once

@@ -25,7 +25,7 @@ Below 100 ms the stall vanishes in the p99, so probes start only after 40 ms.
 
 ## Measurements
 
-Separate machines, `booking`, 60,000 connections, 90,000 writes/s. [Benchmarks](../docs/results.md#separate-machines) has the current figures with
+Separate machines, `booking`, 60,000 connections, 90,000 writes/s. [Benchmarks](measurement-log.md#earlier-separate-machines) has later figures with
 and without probes.
 
 - First run with a replica paused for 3 s: worst-window p99 of 91 ms for all clients, and 83 ms for those of the other gateways.

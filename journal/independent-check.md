@@ -2,7 +2,7 @@
 
 A model-written review, by a model that wrote neither the product nor the first version of the [fault suite](fault-suite.md).
 The question: does the clients' record really test each promise of the design and the documents? Current figures are in
-[docs/internals/testing.md#fault-suite](../docs/results.md#correctness).
+[docs/internals/testing.md#fault-suite](measurement-log.md#earlier-correctness).
 
 ## Promises and their checks
 

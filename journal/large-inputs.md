@@ -5,7 +5,7 @@
 Every queue was bounded by the size of its *requests*. A read is a small request with a reply of up to 4 MiB, and a transaction of
 1,000 small operations or a new inline scope is a small request with a large cost. `tests/interfacebench` floods one node while other
 clients measure their latency. All figures are from a shared machine (load average 30 to 130), with three data nodes of 4 cores, in
-single runs unless a range is given. [The current figures](../docs/results.md#interfaces) are in the manual.
+single runs unless a range is given. [Later figures](measurement-log.md#earlier-interfaces) are in the measurement log.
 
 32 connections that pipelined `GET`s of 1 MiB stopped the cluster. The leader read 4 GB at once, far more than the transport's 48 MiB
 queue holds, and a gap in the replies makes a gateway resend everything. Three alternating runs of 3 s:

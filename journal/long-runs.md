@@ -67,7 +67,7 @@ that it had finished by then; its failure was the replaced TLS connection above.
 
 ## Open
 
-Of seeds 20,001 to 120,000 at `7bf8ece`, [four fail](../docs/results.md#correctness): 52877, 58500, 66944 and 84030. Their traces were read, but no cause
+Of seeds 20,001 to 120,000 at `7bf8ece`, [four fail](measurement-log.md#earlier-correctness): 52877, 58500, 66944 and 84030. Their traces were read, but no cause
 is confirmed. Any change of timing gives a seed another run, so they cannot be replayed on the earlier code to see whether they are new.
 
 With `--probes`, a paused replica of 0.1.0 still gave a worst window of 2,851 ms, so the current generator's probes seem not to work against that

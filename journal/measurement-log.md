@@ -25,10 +25,10 @@ The three loads of [the table](#the-published-comparison-of-040-with-030) ran at
 
 ## Benchmarks on separate machines
 
-The main job: the [`booking` workload](../docs/reference/cli.md#local-cluster) under `strict`, with 60,000 plain clients. [One machine](../docs/results.md#one-machine) has the
-comparison with other databases, and [Monitor](../docs/results.md#the-monitor-and-the-leader) the degrade targets.
+The main job: the [`booking` workload](../docs/reference/cli.md#local-cluster) under `strict`, with 60,000 plain clients. [One machine](measurement-log.md#earlier-one-machine) has the
+comparison with other databases, and [Monitor](measurement-log.md#earlier-the-monitor-and-the-leader) the degrade targets.
 
-These are noisy virtual machines on a slow network, and **each table comes from one set of them**; see the [method](../docs/results.md#separate-machines).
+These are noisy virtual machines on a slow network, and **each table comes from one set of them**; see the [method](measurement-log.md#earlier-separate-machines).
 
 ### The main job
 
@@ -230,7 +230,7 @@ with its 20 ms timeout.
 
 ### A healthy cluster
 
-Strict receipts when the same recorded run is [replayed](../docs/results.md#the-monitor-and-the-leader) under each policy. The target is to stay within 0.5 points of `timeout`.
+Strict receipts when the same recorded run is [replayed](measurement-log.md#earlier-the-monitor-and-the-leader) under each policy. The target is to stay within 0.5 points of `timeout`.
 
 | Run | `timeout` | `predictive` (default) | `threshold` | A failure added to the trace is skipped after (median) |
 |---|---|---|---|---|
@@ -305,7 +305,7 @@ run network-split --rate 40000 --fault-duration 5s
 
 ## Timings by interface, and floods
 
-Except for single requests and [the inputs](../docs/results.md#interfaces), these figures date from release 0.1.0 or before. They come from a 32-core machine that was **shared with other heavy work** (load average 30 to 130). Use them to compare
+Except for single requests and [the inputs](measurement-log.md#earlier-interfaces), these figures date from release 0.1.0 or before. They come from a 32-core machine that was **shared with other heavy work** (load average 30 to 130). Use them to compare
 interfaces and sizes, not as the best possible latency. Throughput varied by up to a factor of two between runs.
 
 The cluster has three data nodes with 4 cores each, on loopback and one disk. Requests enter at a node that is not the leader, with
@@ -575,7 +575,7 @@ so reopening them takes 4.5 to 5.8 s of it. Give routers enough spare cores to r
 
 ### Isolation between users
 
-The target is no error and at most twice the p99 for another user, beside each [input through a router](../docs/results.md#interfaces). On those VMs, with two
+The target is no error and at most twice the p99 for another user, beside each [input through a router](measurement-log.md#earlier-interfaces). On those VMs, with two
 cores for the router, 27 of the 35 inputs ran three times and four once. Without an input, p99 varied from 4 to 103 ms. **Eight miss the target** in their median run:
 
 | Input | p99 without / with, ms |
@@ -614,7 +614,7 @@ Opening mostly loads request IDs: 75 million in the largest run. A node serves b
 
 ## Cost of backups
 
-Three runs of `tools/peerbench/scripts/run-recovery.sh` on [one machine](../docs/results.md#one-machine), at 40,000 writes/s for 10 s each. Alone, p99 was 12.5, 11.4 and 10.9 ms.
+Three runs of `tools/peerbench/scripts/run-recovery.sh` on [one machine](measurement-log.md#earlier-one-machine), at 40,000 writes/s for 10 s each. Alone, p99 was 12.5, 11.4 and 10.9 ms.
 
 | Beside the load, on the same machine | Change of p99 | Target: under 20% |
 |---|---|---|
@@ -704,7 +704,7 @@ Shorter runs on two to six data nodes, with and without a witness, a relay and u
 At commit d3c102d, with each node on its own VM and 20,000 writes/s offered, that check lost none of 1.29 million receipts (seed 330068523). The leader was one of the
 two that stayed down. Writes stopped for 6.7 s, the restart included.
 
-At commit c20ad1e, on [separate machines](../docs/results.md#separate-machines) with TLS, a run of 150 s violated no promise in 4.9 million replies, at 17,200
+At commit c20ad1e, on [separate machines](measurement-log.md#earlier-separate-machines) with TLS, a run of 150 s violated no promise in 4.9 million replies, at 17,200
 receipts/s (seed 1249676851). It had 2% packet loss with reordering, the leader's machine destroyed and replaced, power loss on all ten nodes
 within one second, and a partitioned group. The longest write gap, 4.3 s, was the power loss with its restart.
 

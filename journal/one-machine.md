@@ -1,7 +1,7 @@
 # Ten nodes on one machine
 
 At 90,000 `booking` writes/s, p99 was 80 to 150 ms, and the closed-loop peak varied from 78,000 to 109,000/s with up to 15 of 32 cores
-idle. [The current figures](../docs/results.md#one-machine) follow from these experiments, each of one change.
+idle. [Later figures](measurement-log.md#earlier-one-machine) follow from these experiments, each of one change.
 
 | Change | Without | With | Verdict |
 |---|---|---|---|
@@ -94,7 +94,7 @@ At 9c8fb22, 100 writes/s from direct clients had a p99 of 6.5, 4.9 and 4.0 ms. T
 
 ## The headline at 563bc8e: missed
 
-Alternated with 23ab9a7 on another machine that ran nothing else. [The results](../docs/results.md#one-machine) have the figures. No answer check failed.
+Alternated with 23ab9a7 on another machine that ran nothing else. [The results](measurement-log.md#earlier-one-machine) have the figures. No answer check failed.
 
 | 90 s, a replica paused | 563bc8e | 23ab9a7 |
 |---|---|---|

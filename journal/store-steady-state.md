@@ -62,7 +62,7 @@ against 28 to 34 before. That model overstates CPU about twice, but it shrinks t
 
 ## Three sizes
 
-`BenchmarkStore` as [before](store-at-scale.md#three-sizes-on-a-disk), with `-writes 15000000 -rate 150000 -cache-mib 192`, on VMs with 4 vCPUs and 3 GiB. [The results](../docs/results.md#more-data-than-memory) have the table.
+`BenchmarkStore` as [before](store-at-scale.md#three-sizes-on-a-disk), with `-writes 15000000 -rate 150000 -cache-mib 192`, on VMs with 4 vCPUs and 3 GiB. [The results](measurement-log.md#earlier-more-data-than-memory) have the table.
 The loaded rows span 30 times, but the writes insert too, so the stores ended with 8.8, 17 and 57 million. The largest run's VM lost a fifth of its CPU time to steal.
 
 ## The replicas' pressure
