@@ -28,7 +28,7 @@ const (
 	Unreachable State = iota
 	// CatchingUp lags by more than MaxLiveLag, or counts toward no rule yet. A peer usually feeds it.
 	CatchingUp
-	// Live may be eligible for a grant, feed a catch-up, relay frames, read hints and succeed the leader.
+	// Live may be eligible for a grant, feed a catch-up, relay frames and succeed the leader.
 	Live
 )
 
