@@ -7,6 +7,7 @@ The cases that did not pass also ran on release 0.4.0. A case whose setup fails 
 |---|---|---|---|
 | 083b549f | 131 | 3 | 9 |
 | 95fae6ca with the fix of F387 (a4ae58ee) | 135 | 2 | 6 |
+| fe894022, once, ten at a time | 126 | 2 | 15 |
 
 The cases of F292, F296 to F298 and F305 to F307 passed both times. So did a separate one for F308: with groups 30 ms apart, no booking failed after a kill, beside `majority`, `async` or `group_strict` writes. F299 to F304 have no such case.
 
@@ -22,6 +23,13 @@ The cases of F34, F38 and F52 pass on 0.4.0, but got `UNKNOWN` for `ASYNC` write
 | F33 | Pass | [Cluster version 3 has ended](cluster-version-5.md) | Upgrades from 0.1.0 through 0.2.0 and 0.4.0, and finalizes the last two steps | The other user gets `UNKNOWN` and no receipt. This case cannot run at e33ed9af |
 | F91, the leader's own clients | Shows the bug | As for F17 | Stalls the leader's log instead of isolating it | All five lost writes are listed. 0.4.0 lists none |
 | F92, `declare-lost` | Shows the bug | The scope saves no time, so it gets [no table grant](bugs/f308-grant-without-a-gain.md), and no fence arises | Sets `grant_threshold` to 0 | The write still commits below its floor, and `declare-lost` and `LOSSES` name it. Without a grant the successor aborts it, and `declare-lost` has nothing to do |
+
+Nine more setups fail at fe894022. **They have no adapted cases yet,** so they show nothing about their bugs. The causes come from their logs and scripts.
+
+| Bug | Why the setup now fails |
+|---|---|
+| F11, three cases; F12; F18; F48 with a flood | They use `trust_clocks` to get receipts from an isolated leader. With [the two-clock lease](two-clock-lease.md) that needs another member's answer |
+| F1, two cases; F60 | They wait for a flush of the old layout. [The value log's check](checks-0.5.0-value-log.md) aimed the same faults at its files |
 
 ## Cases that did not pass on 0.4.0 either
 
