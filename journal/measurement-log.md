@@ -1060,3 +1060,8 @@ Medians of one request at a time †, by `quorate bench interfaces` on three nod
 | 0.3.0: the fault suite, every scenario | No violation in two runs, with 1.87 million replies. The longest write gap was 388 for one failed node, and 473 for a minority. Beside another benchmark, **618** exceeded the limit of 600 |
 | Power loss of all separate machines, of which two stay down † | None of 1.29 million receipts lost; writes stopped for 6.7 s. Two absent data nodes now need `declare-lost` |
 | 0.3.0: [an independent, model-written check](independent-check.md) | No violation in 1.13 million calls under 168 faults, after the last fix |
+
+## A killed replica's late restore
+
+Five of the ten kills above had under 97% strict receipts outside the fault. Two more kills at fe894022, on one cluster with 16 and 10% steal, had 100%. Their last degraded receipts came 2.6 and 3.9 s after the replica's restart,
+and `run-faults.sh` counts only 4 s after it as part of the fault. So a restart and catch-up that take slightly longer would explain those five. That is likely, and not shown.

@@ -86,10 +86,26 @@ The voters and the generator had cores 0 to 15, and the read replicas the others
 | 90,000 | 3.0, 10.0 ms, 100%, 2.80 | 4.0, 21.2 ms, 99.93%, 2.63 |
 
 Both rates were served in full, and the leader did no more work. But **the p99 doubled, so the target of an unchanged p99 was missed in these runs.** The cause is not established, because the comparison had a flaw:
-`quorate dev` divides threads by the node count, so each voter had 6 in the first case and 4 in the second, and [fewer threads delay a leader](garbage-collection.md). The script now gives both 6; that has not been measured.
+`quorate dev` divides threads by the node count, so each voter had 6 in the first case and 4 in the second, and [fewer threads delay a leader](garbage-collection.md). The script now gives both 6.
 The two halves of the machine also share its caches and perhaps its physical cores.
 
-The reads with up to 16 read replicas were started on that machine too, but the script ended without output, probably for lack of `redis-benchmark`, which it now checks. So linear growth is still measured only up to two read replicas.
+With that correction, at fe894022 and 90,000 writes/s, the two cases alternated for 12 s each. The machine had some steal, which the script does not print.
+
+| | p50; p99 of each run, ms | Strict, % |
+|---|---|---|
+| No read replicas | 5.3; 19.7, 3.7; 11.1, 4.0; 11.9, 12.3; 37.4, 4.0; 12.2, 3.8; 12.7 | 99.99, 100, 100, 99.14, 100, 100 |
+| 21, three paused | 10.2; 154, 7.4; 26.6, 8.4; 25.6, 4.7; 13.8 | 84.5, 99.84, 99.97, 100 |
+
+The median p99 still doubles, and only one run came near. The leader took 2.3 to 2.8 cores with them and 2.2 to 2.8 without, so it does no more work. 21 more stores on the same machine are the likely cause, which only separate machines could show.
+
+Bounded-staleness reads, three runs, in 1,000 a second:
+
+| Read replicas | 1 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| Reads | 122, 111, 121 | 194, 219, 204 | 317, 329, 352 | 677, 621, 595 | 1,017, 1,058, 733 |
+| Per CPU second | 124, 113, 123 | 105, 118, 116 | 90, 94, 99 | 100, 90, 83 | 77, 80, 59 |
+
+Sixteen serve 8.4 times as much as one in the median run, with the clients on the same 32 cores. The voters used 0.21 to 0.35 cores throughout, so they are not the limit.
 
 ## What the simulator found
 
