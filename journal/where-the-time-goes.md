@@ -132,3 +132,8 @@ One run of each other case, on the same machines. The model had 28; 82 before th
 - **The leader is the one machine that Quorate keeps busy.** When steal takes its spare cores, a backlog builds faster than the survey for a handover ends, which is where the refusals of [thirty minutes](thirty-minutes.md) came from.
   Its cost is spread thin: system calls for 1,000 frames a second and for each router, cache misses in the preparation, and no function above 5% besides the system calls. A larger `batch_interval` trades the first for latency.
 - **Not run:** 30 data nodes, TLS, and real network cards.
+
+## The refusals in the run with faults
+
+**Question for separate machines.** The second table's run with a pause and the leader's kill refused 1.6% of its requests, and its timeline was not kept. One machine refuses none.
+Do the refusals follow the faults or the steal, and which limit causes them? That needs the same 20 machines, with each second's refusals and each node's log.
