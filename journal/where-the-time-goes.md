@@ -137,3 +137,18 @@ One run of each other case, on the same machines. The model had 28; 82 before th
 
 **Question for separate machines.** The second table's run with a pause and the leader's kill refused 1.6% of its requests, and its timeline was not kept. One machine refuses none.
 Do the refusals follow the faults or the steal, and which limit causes them? That needs the same 20 machines, with each second's refusals and each node's log.
+
+They do not follow the faults. A fourth set, whose data machines lost 0.3 to 1.2 cores to steal, ran the same job three times at 9432d67a, and refused nothing.
+
+| Run | p50; p99 | Write gap | Worst window | Strict outside the faults |
+|---|---|---|---|---|
+| 1 | 26.4; 88 | 272 | 475 | 47% |
+| 2 | 22.0; 77 | 369 | 557 | 76% |
+| 3, with generators up to 57 ms late at p99 | 28.2; 307 | 336 | 967 | 23% |
+
+The refusing run had 2.5 to 3.8 cores of steal on four data machines. That is the likely cause, as in [thirty minutes](thirty-minutes.md), but these runs could not show its limit.
+The successor served 77 to 110 ms after the controller had begun the epoch. In runs 1 and 2 the median was back to normal 0.6 and 0.7 s after the kill, so the backlog drained at about twice the offered rate.
+The window therefore exceeds the gap by about 200 ms here, against 70 on one machine.
+
+To let a write wait for the leader's budget instead of refusing it was considered again, and not built. The credits already close as that budget fills. The episodes of the long run lacked about 14% of the rate for 5 and 10 s,
+and a router sheds an open loop once its backlog is a second long. So by calculation it would have spared the shorter episode and part of the longer, at the price of one user's full share delaying a router's other users.
