@@ -25,7 +25,7 @@ type logAges struct {
 func (l *leader) describeContact(now host.Time) forward.Contact {
 	if !l.isServing {
 		// The store may be far behind the log.
-		return forward.Contact{WriteOutage: l.outage.cause, UniqueTables: l.engine.uniqueTables}
+		return forward.Contact{WriteOutage: l.outage.cause, Catalog: l.engine.catalog}
 	}
 	horizon, ages := l.engine.config.Store.GetRequestHorizon(), &l.logAges
 	if ages.markedAt != 0 {
@@ -41,12 +41,16 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 		ReplicatedIndex:       l.findReplicatedIndex(),
 		HasInteractiveClients: now < l.interactiveUntil,
 		HasParallelReads:      l.engine.config.Options.ParallelReads,
-		UniqueTables:          l.engine.uniqueTables,
+		Catalog:               l.engine.catalog,
 	}
 }
 
-// findUniqueTables returns forward.Contact.UniqueTables for state.
-func findUniqueTables(state *metadata.State) (tables forward.TableFilter) {
+// describeCatalog returns forward.Contact.Catalog for state.
+func describeCatalog(state *metadata.State) (catalog forward.Catalog) {
+	if state.GetClusterVersion() < api.ClusterVersion5 {
+		return catalog
+	}
+	catalog.Version = uint64(state.NextTable) + uint64(state.GetDropSequence())
 	parents := map[api.TableID]bool{}
 	for i := range state.Tables {
 		if index := state.Tables[i].Index; index != nil && index.IsUnique {
@@ -55,8 +59,8 @@ func findUniqueTables(state *metadata.State) (tables forward.TableFilter) {
 	}
 	for i := range state.Tables {
 		if table := &state.Tables[i]; parents[table.ID] {
-			tables |= forward.NewTableFilter([]byte(table.Name))
+			catalog.UniqueTables |= forward.NewTableFilter([]byte(table.Name))
 		}
 	}
-	return tables
+	return catalog
 }

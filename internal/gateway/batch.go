@@ -96,6 +96,7 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 	}
 	if call.firstSentAt == 0 {
 		call.firstContact = g.contact
+		call.firstCatalogVersion = g.catalog.Version
 		// No client learns a generated ID before the call completes, so no other node has sent it.
 		call.firstSentAt = now
 		if call.idSerial != 0 {

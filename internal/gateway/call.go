@@ -78,6 +78,8 @@ type progress struct {
 	firstSentAt host.Time
 	// firstContact was the end of the log before that attempt, so it precedes every later call of the session.
 	firstContact api.Position
+	// firstCatalogVersion was the leader's forward.Catalog.Version before that attempt.
+	firstCatalogVersion uint64
 	// ambiguous says that an earlier attempt may have been sequenced and was never answered.
 	ambiguous bool
 	// abortError is the cause of the abort for which Request.CancelsID is set, or nil.

@@ -165,8 +165,8 @@ type Gateway struct {
 	hasContact   bool
 	onContactGap func()
 	getContact   func() api.Position
-	// uniqueTables is the union of forward.Contact.UniqueTables since the last reply that found no call incomplete.
-	uniqueTables forward.TableFilter
+	// catalog is from the leader's last reply.
+	catalog forward.Catalog
 	// leaderHealth is what the leader reported in its last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time

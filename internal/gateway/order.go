@@ -24,14 +24,16 @@ import (
 //
 // A write that stores a value in a table with a unique index has a condition on every row of that table: no other row has
 // the value. So it counts as a read of the whole table. The leader names those tables in each reply, because a node's
-// control state may lag, and a router's has no indexes. See journal/bugs/f647-duplicate-overtakes-a-read.md.
+// control state may lag, and a router's has no indexes. The list is valid only for calls whose attempts all ran under
+// one catalog version, so after a change any table counts as unique. A change can also follow the check. It can then
+// affect only a resend's own result, which isInOrder rejects. See journal/bugs/f647-duplicate-overtakes-a-read.md.
 //
 // A GET is the exception, if its row turns out to be unchanged since before the call: any position gives that reply.
 type orderCheck struct {
 	started  bool
 	sessions []*Session
-	// uniqueTables is Gateway.uniqueTables at the start, so that the outcomes of all relevant writes are queried.
-	uniqueTables forward.TableFilter
+	// catalog is Gateway.catalog at the start, which follows every earlier attempt.
+	catalog forward.Catalog
 	// queries maps the Tag of each unanswered OUTCOME to its write. Nothing else is sent until it is empty.
 	queries map[uint64]*Call
 	// outcomes lacks the writes whose OUTCOME is not known.
@@ -41,19 +43,9 @@ type orderCheck struct {
 var errOvertaken = api.Errorf(api.CodeRefused,
 	"the leader's reply was lost, and a resend would follow a later command of this connection")
 
-// updateUniqueTables keeps a table whose index was dropped, because an incomplete call may have used that index.
-func (g *Gateway) updateUniqueTables(current forward.TableFilter) {
-	if g.incompleteCount == 0 {
-		g.uniqueTables = 0
-	}
-	g.uniqueTables |= current
-}
-
 func (g *Gateway) startOrderCheck(now host.Time) {
 	check := &g.stream.orderCheck
-	*check = orderCheck{
-		started: true, uniqueTables: g.uniqueTables, queries: map[uint64]*Call{}, outcomes: map[*Call]api.Outcome{},
-	}
+	*check = orderCheck{started: true, catalog: g.catalog, queries: map[uint64]*Call{}, outcomes: map[*Call]api.Outcome{}}
 	for _, call := range g.queues.drainTo(nil) {
 		g.queues.push(call)
 		if call.nextInSession != nil && call.session.first == call && len(check.findOvertaken(call.session)) > 0 {
@@ -124,8 +116,14 @@ func (g *Gateway) failOvertaken(call *Call) {
 	g.failCall(call, errOvertaken)
 }
 
-// isInOrder reports whether the call could have had response at its position in its session.
-func (c *Call) isInOrder(response *api.Response) bool {
+// isInOrder reports whether the call could have had response at its position in its session. catalogVersion is that of
+// the reply.
+func (c *Call) isInOrder(response *api.Response, catalogVersion uint64) bool {
+	if err := response.Error; err != nil {
+		// The index may be newer than the order check, and the other row may be a later call's.
+		return err.Conflict.Reason != api.ConflictDuplicate || !c.ambiguous || c.nextInSession == nil ||
+			c.firstCatalogVersion == catalogVersion
+	}
 	if !c.isOvertaken {
 		return true
 	}
@@ -142,12 +140,16 @@ func (c *Call) isInOrder(response *api.Response) bool {
 // one of their keys, or reads one, and its unanswered reads that precede an observation.
 func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 	var sent []*Call
+	uniqueTables := c.catalog.UniqueTables
 	for call := session.first; call != nil; call = call.nextInSession {
 		if call.firstSentAt != 0 {
 			sent = append(sent, call)
+			if call.firstCatalogVersion != c.catalog.Version {
+				uniqueTables = forward.AllTables
+			}
 		}
 	}
-	later, hasLaterObservation := newKeyUses(c.uniqueTables), false
+	later, hasLaterObservation := newKeyUses(uniqueTables), false
 	for _, call := range slices.Backward(sent) {
 		outcome, isKnown := c.outcomes[call]
 		isOvertaken := later.conflictsWith(&call.Request) || (call.isRead() && hasLaterObservation)
@@ -165,7 +167,7 @@ func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 		// A logged conflict is replayed, so it has read its keys as if it had been answered.
 		if mayTakeEffect || call.completed || outcome == api.OutcomeConflict || outcome == api.OutcomeCancelled {
 			later.addReads(&call.Request)
-			hasLaterObservation = hasLaterObservation || call.observesState(c.uniqueTables)
+			hasLaterObservation = hasLaterObservation || call.observesState(uniqueTables)
 		}
 	}
 	return overtaken

@@ -13,8 +13,13 @@ func newDelete(key string) api.Request {
 	return api.Request{Operations: []api.Operation{{Kind: api.OpDelete, Table: []byte("t"), Key: []byte(key)}}}
 }
 
-func newUniqueContact(table string) forward.Contact {
-	return forward.Contact{UniqueTables: forward.NewTableFilter([]byte(table))}
+// newCatalogContact returns a contact in which each of uniqueTables has a unique index.
+func newCatalogContact(version uint64, uniqueTables ...string) forward.Contact {
+	catalog := forward.Catalog{Version: version}
+	for _, table := range uniqueTables {
+		catalog.UniqueTables |= forward.NewTableFilter([]byte(table))
+	}
+	return forward.Contact{Catalog: catalog}
 }
 
 // orderCase is a pipeline of two calls on different keys, whose leader fails.
@@ -77,9 +82,9 @@ func TestResendKeepsItsOrderWithWritesThatUseAUniqueIndex(t *testing.T) {
 		"put, range":                {earlier: putA, later: rangeOfB, expectedCode: api.CodeUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// The index exists throughout, is created during the call, or is dropped during it.
-			unique := newUniqueContact("t")
-			for _, contacts := range [][2]forward.Contact{{unique, unique}, {{}, unique}, {unique, {}}} {
+			// The index exists throughout, is created during the call, is dropped during it, or both.
+			before, unique, after := newCatalogContact(1), newCatalogContact(2, "t"), newCatalogContact(3)
+			for _, contacts := range [][2]forward.Contact{{unique, unique}, {before, unique}, {unique, after}, {before, after}} {
 				err := test.runFailover(t, contacts[0], contacts[1]).Response.Error
 				if test.expectedCode == 0 {
 					require.Nil(t, err)
@@ -88,16 +93,54 @@ func TestResendKeepsItsOrderWithWritesThatUseAUniqueIndex(t *testing.T) {
 					require.Equal(t, test.expectedCode, err.Code)
 				}
 			}
-			unrelated := newUniqueContact("unrelated")
+			unrelated := newCatalogContact(1, "unrelated")
 			require.Nil(t, test.runFailover(t, unrelated, unrelated).Response.Error, "table t has no unique index")
 		})
 	}
 }
 
-func TestIdleGatewayForgetsADroppedUniqueIndex(t *testing.T) {
-	f := newFixture(t, Config{})
-	f.reportContact(newUniqueContact("t"))
-	require.NotZero(t, f.gateway.uniqueTables)
-	f.reportContact(forward.Contact{})
-	require.Zero(t, f.gateway.uniqueTables)
+// F647: the index is created between the order check and the arrival of the resend.
+func TestResendGetsNoDuplicateFromAnIndexThatFollowsTheOrderCheck(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		reason       api.ConflictReason
+		version      uint64
+		hasLaterCall bool
+		expectedCode api.Code
+	}{
+		{"duplicate of a new index", api.ConflictDuplicate, 2, true, api.CodeUnknown},
+		{"unchanged catalog", api.ConflictDuplicate, 1, true, api.CodeConflict},
+		{"last call of its session", api.ConflictDuplicate, 2, false, api.CodeConflict},
+		{"another conflict", api.ConflictExists, 2, true, api.CodeConflict},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f, session := newFixture(t, Config{}), new(Session)
+			f.contact = newCatalogContact(1)
+			earlier := f.submitRequest(session, newPut("a", 1))
+			if test.hasLaterCall {
+				f.submitRequest(session, newPut("b", 1))
+			}
+			f.receiveRequests()
+			f.setLeader(2)
+			resends := f.receiveRequests()
+			require.Equal(t, earlier.Request.ID, resends[0].ID)
+			f.contact = newCatalogContact(test.version, "t")
+			f.answerRequests(resends[:1], api.NewConflictError(api.Conflict{Operation: 1, Reason: test.reason}, ""))
+			f.requireCode(earlier, test.expectedCode)
+		})
+	}
+}
+
+// A gateway under load always has incomplete calls.
+func TestDroppedUniqueIndexDoesNotAffectLaterCalls(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	f.contact = newCatalogContact(1, "t")
+	f.submitRequest(nil, newGet("unanswered"))
+	f.receiveRequests()
+	f.reportContact(newCatalogContact(2))
+	f.submitRequest(session, newPut("a", 1))
+	f.submitRequest(session, newPut("b", 1))
+	f.receiveRequests()
+	f.setLeader(2)
+	require.Equal(t, []string{"unanswered", "a", "b"}, getKeys(f.runConnected(tickInterval)))
 }

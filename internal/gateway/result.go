@@ -12,7 +12,7 @@ import (
 // resolveCall handles the leader's response to call's latest attempt.
 func (g *Gateway) resolveCall(call *Call, response *api.Response, now host.Time) {
 	err := response.Error
-	if err == nil && !call.isInOrder(response) {
+	if !call.isInOrder(response, g.catalog.Version) {
 		g.failOvertaken(call)
 		return
 	}

@@ -177,7 +177,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s.receivedAt = now
 	s.silentSince = 0
 	g.updateContact(batch)
-	g.updateUniqueTables(batch.Contact.UniqueTables)
+	g.catalog = batch.Contact.Catalog
 	g.releaseSafeWrites(batch.Contact.SafeIndex)
 	g.repliedAt = now
 	g.confirmedStreamNumber = s.id.Number

@@ -41,7 +41,7 @@ func newReplyBatch() ReplyBatch {
 		Position: maxPosition, Rule: "ASYNC", ConfirmedBy: math.MaxUint64, Results: []int64{-1, 4}, Degraded: true,
 		AtRisk: true, Reason: api.ReasonOperator, Leader: 2, Replayed: true,
 	}
-	return ReplyBatch{Stream: StreamID{3, 4, 5}, Sequence: 6, Sequenced: 7, UnconfirmedTag: 5, Contact: Contact{HasParallelReads: true, UniqueTables: 1<<63 | 1}, Responses: []api.Response{
+	return ReplyBatch{Stream: StreamID{3, 4, 5}, Sequence: 6, Sequenced: 7, UnconfirmedTag: 5, Contact: Contact{HasParallelReads: true, Catalog: Catalog{Version: 9, UniqueTables: 1<<63 | 1}}, Responses: []api.Response{
 		{Tag: 1, Receipt: receipt},
 		{Tag: 2, Error: &api.Error{Code: api.CodeAborted, Message: "dependency", Dependent: true}},
 		{Tag: 3, Kind: api.KindAwait, Receipt: receipt},

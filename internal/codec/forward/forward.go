@@ -101,7 +101,7 @@ type ReplyBatch struct {
 }
 
 // Contact describes the leader's log at the time of a reply. While the leader is not serving, it has
-// only WriteOutage and UniqueTables.
+// only WriteOutage and Catalog.
 type Contact struct {
 	// Position is the end of the log.
 	Position api.Position
@@ -119,7 +119,15 @@ type Contact struct {
 	HasInteractiveClients bool
 	// HasParallelReads asks the gateway to send an EpochCheck with its reads. Once set, it stays set in the epoch.
 	HasParallelReads bool
-	// UniqueTables holds the tables that have a unique index. It is empty before api.ClusterVersion5, which has no index.
+	Catalog          Catalog
+}
+
+// Catalog describes the leader's tables to a gateway's order check. It is zero before api.ClusterVersion5, which has no
+// index.
+type Catalog struct {
+	// Version is positive, and grows with each creation or drop of a table or an index.
+	Version uint64
+	// UniqueTables holds the tables that have a unique index.
 	UniqueTables TableFilter
 }
 

@@ -38,7 +38,7 @@ const (
 	flagNodeNames
 	flagRetention
 	flagWaiting
-	flagUniqueTables
+	flagCatalog
 )
 
 // EstimateResponseSize returns an upper bound on the encoded size of response.
@@ -158,7 +158,7 @@ func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 	buffer = append(buffer, encodeFlag(contact.HasInteractiveClients, flagInteractiveClients)|
 		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(batch.NodeNames != nil, flagNodeNames)|
 		encodeFlag(batch.Retention.IsEnforced, flagRetention)|encodeFlag(!batch.Waiting.isEmpty(), flagWaiting)|
-		encodeFlag(contact.UniqueTables != 0, flagUniqueTables))
+		encodeFlag(contact.Catalog.Version != 0, flagCatalog))
 	if contact.HasParallelReads {
 		buffer = wire.AppendUint(buffer, batch.UnconfirmedTag)
 	}
@@ -173,15 +173,15 @@ func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
 	if !batch.Waiting.isEmpty() {
 		buffer = appendWaiting(buffer, &batch.Waiting)
 	}
-	if contact.UniqueTables != 0 {
-		buffer = wire.AppendUint(buffer, uint64(contact.UniqueTables))
+	if contact.Catalog.Version != 0 {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, contact.Catalog.Version), uint64(contact.Catalog.UniqueTables))
 	}
 	return buffer
 }
 
 func readFlags(reader *wire.Reader, batch *ReplyBatch) {
 	flags := readEnum(reader,
-		flagInteractiveClients|flagParallelReads|flagTime|flagNodeNames|flagRetention|flagWaiting|flagUniqueTables)
+		flagInteractiveClients|flagParallelReads|flagTime|flagNodeNames|flagRetention|flagWaiting|flagCatalog)
 	batch.Contact.HasInteractiveClients = flags&flagInteractiveClients != 0
 	batch.Contact.HasParallelReads = flags&flagParallelReads != 0
 	if batch.Contact.HasParallelReads {
@@ -202,8 +202,8 @@ func readFlags(reader *wire.Reader, batch *ReplyBatch) {
 	if flags&flagWaiting != 0 {
 		batch.Waiting = readWaiting(reader)
 	}
-	if flags&flagUniqueTables != 0 {
-		batch.Contact.UniqueTables = TableFilter(reader.Uint())
+	if flags&flagCatalog != 0 {
+		batch.Contact.Catalog = Catalog{Version: reader.Uint(), UniqueTables: TableFilter(reader.Uint())}
 	}
 }
 

@@ -6,6 +6,9 @@ import "github.com/zeebo/xxh3"
 // is empty, and the bitwise OR of two filters is their union.
 type TableFilter uint64
 
+// AllTables holds every name.
+const AllTables = ^TableFilter(0)
+
 // NewTableFilter returns the filter that holds the table called name.
 func NewTableFilter(name []byte) TableFilter {
 	hash := xxh3.Hash(name)

@@ -103,9 +103,7 @@ func (a *linkAccess) countResponses(reply *forward.ReplyBatch, responseCount int
 
 // redactReply omits what a reply to an empty batch says about the log and the load, as a leader that is not serving does.
 func redactReply(reply *forward.ReplyBatch) {
-	reply.Contact = forward.Contact{
-		HasParallelReads: reply.Contact.HasParallelReads, UniqueTables: reply.Contact.UniqueTables,
-	}
+	reply.Contact = forward.Contact{HasParallelReads: reply.Contact.HasParallelReads, Catalog: reply.Contact.Catalog}
 	reply.Credits = nil
 	reply.NodeNames = nil
 }

@@ -357,7 +357,8 @@ var mutations = []mutation{
 	disableCondition("unique_write_is_observation", "gateway/order.go", "readsTable(&operation, uniqueTables)"),
 	disableCondition("resend_precedes_unique_write", "gateway/keys.go", "u.readTables[table]"),
 	disableCondition("unique_write_precedes_its_table", "gateway/keys.go", "u.usedTables[table]"),
-	{"dropped_unique_index_is_kept", "gateway/order.go", "g.uniqueTables |= current", "g.uniqueTables = current"},
+	disableCondition("changed_catalog_may_hide_an_index", "gateway/order.go", "call.firstCatalogVersion != c.catalog.Version"),
+	forceCondition("duplicate_of_a_new_index_is_in_order", "gateway/order.go", "c.firstCatalogVersion == catalogVersion"),
 	disableCondition("leader_names_unique_tables", "engine/contact.go", "parents[table.ID]"),
 
 	// Memory.
