@@ -37,7 +37,7 @@ The bold cells are the cost. I expected the first half to add transitions under 
 ## Three other reviews
 
 - **`TestReadWaitsForAConfirmationOfTheEpoch` is as strict as before.** A received frame now confirms the epoch, so the test has to withhold frames. Both cases fail if a read does not wait, and if a frame counts without its receivers.
-- **`TestPausedLeaderAddsNoOutageWhenItResumes` keeps its assertions, but its new first write avoids a real gap.** A failover records no outage if no frame has a time yet, which is so for the first 0.1 s of a cluster without writes.
+- **`TestPausedLeaderAddsNoOutageWhenItResumes` keeps its assertions, but its new first write avoids a real gap.** A failover records no outage if no frame has a time yet, which is so for the first 0.1 s of a cluster without writes. That is now fixed ([F770](bugs/f770-first-failover-without-outage.md)).
   The gap remains, and the monitoring page states it.
 - **`followsCohort` cannot keep a stuck replica on the live stream.** Lag is the age of the oldest unconfirmed entry, and the limit is at most 1 s. A replica that keeps up can stay there with a lag of 0.5 to 1 s, but only while most replicas lag by no more than 0.5 s less.
   It is not live meanwhile, as before. Neither end had a test; `TestReplicaLeavesTheLiveStreamOnceTheCohortDoesNotExplainItsLag` has both.

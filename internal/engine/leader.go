@@ -107,7 +107,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 		lastIndex: last, commitIndex: e.log.CommitIndex,
 	}
 	l.clock.frameTime = time.UnixMilli(e.log.MaxUnixMillis)
-	l.outage.interval = telemetry.Outage{StartMillis: e.log.MaxUnixMillis, IsFailover: true}
+	l.outage.interval = telemetry.Outage{StartMillis: e.findFailoverStart(now), IsFailover: true}
 	l.batcher.readTime = func() int64 { return l.clock.readFrameTime(&e.view.Time) }
 	l.batcher.readClockOffset = l.clock.getFrameOffset
 	l.progress = replication.NewProgress(e.log, l.replicas)

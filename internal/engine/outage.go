@@ -86,6 +86,15 @@ func (l *leader) checkOutage(now host.Time) {
 	l.reportOutage(now)
 }
 
+// findFailoverStart returns the start of the outage that a new leader inherits, or 0 for a cluster's first leader. A
+// cluster's first frames have no time, so without a later one the outage starts when this node first knew a leader.
+func (e *Engine) findFailoverStart(now host.Time) (unixMillis int64) {
+	if e.log.MaxUnixMillis != 0 || e.view.State.Epoch == 1 {
+		return e.log.MaxUnixMillis
+	}
+	return e.readEventTime().Add(e.firstLeaderAt - now).UnixMilli()
+}
+
 // beginOutage opens an interval that has lasted for age, unless one is open.
 func (l *leader) beginOutage(age time.Duration) {
 	if l.outage.interval.StartMillis == 0 {

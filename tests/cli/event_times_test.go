@@ -129,7 +129,6 @@ func TestPausedLeaderAddsNoOutageWhenItResumes(t *testing.T) {
 	former := newClient(t, client.Options{Addresses: c.addresses[:1]})
 	others := newClient(t, client.Options{Addresses: c.addresses[1:]})
 	waitForMessage(t, former, "is the leader of epoch", observedInterval{})
-	commitWrite(t, others) // An outage starts at the time of the last frame, and a cluster's first frame has none.
 	c.injectFault("pause", "a1")
 	var writes []observedInterval
 	for len(writes) == 0 || time.Since(writes[0].latest) < faultDuration {
