@@ -85,6 +85,9 @@ type Response struct {
 	RequiredByteLimit int
 }
 
+// HasError reports whether r is an error with code.
+func (r *Response) HasError(code Code) bool { return r.Error != nil && r.Error.Code == code }
+
 // IsDeferred reports whether the gateway must send the request again, followed by the later ones of its session.
 func (r *Response) IsDeferred() bool { return r.RequiredByteLimit > 0 }
 

@@ -15,11 +15,6 @@ import (
 // localReadTimeout is how long an AFTER or AT read waits for the local apply before it goes to the leader.
 const localReadTimeout = 10 * time.Millisecond
 
-// errSnapshotUnapplied tells the gateway that this node may still get the snapshot of a read that it does not serve.
-var errSnapshotUnapplied = &api.Error{
-	Code: api.CodeRefused, Dependent: true, Message: "this node has not applied the snapshot's entry: repeat the read",
-}
-
 type localRead struct {
 	request  *api.Request
 	done     func(response api.Response, served bool)
@@ -27,7 +22,7 @@ type localRead struct {
 }
 
 // ReadLocal answers a STALE, AFTER or AT read from the node's own store. If the store is not recent enough, it
-// calls done with served false, and the read must go to the leader.
+// calls done with served false, and the read must go to the leader. It implements gateway.Config.ReadLocal.
 func (e *Engine) ReadLocal(request *api.Request, done func(response api.Response, served bool)) {
 	now := e.host.Now()
 	read := localRead{request, done, now + localReadTimeout}
@@ -56,16 +51,12 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 	// Until it has heard a leader, the node has only its own clock for a reply's TTLs and time.
 	hasClusterTime := e.view.Time.MeasuredAt != 0
 	if state == nil || !hasClusterTime || !e.isCaughtUp() || state.FindTable(string(request.Table)) == nil {
-		var response api.Response
-		if e.isSnapshotUnapplied(request) {
-			response.Error = errSnapshotUnapplied
-		}
-		read.done(response, false)
+		e.declineLocalRead(read)
 		return true
 	}
 	tables, unresolved := storeread.ResolveTables(state, state.FindTable(string(request.Table)), request)
 	if unresolved != nil {
-		read.done(api.Response{}, false) // The leader may know a later index.
+		e.declineLocalRead(read) // The leader may know a later index.
 		return true
 	}
 	if request.Consistency == api.AtSnapshot {
@@ -84,7 +75,7 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		}
 	}
 	if !isRecent {
-		read.done(api.Response{}, false)
+		e.declineLocalRead(read)
 		return true
 	}
 	store, unixMillis := e.config.Store, e.readClusterTime(e.host.Now())
@@ -109,6 +100,21 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		read.done(response, !isUndecided && !isDropped(store, tables))
 	})
 	return true
+}
+
+// declineLocalRead leaves read to the leader, and reports a snapshot that this node neither holds nor will get.
+func (e *Engine) declineLocalRead(read localRead) {
+	var response api.Response
+	if request := read.request; request.Consistency == api.AtSnapshot && !e.isSnapshotUnapplied(request) {
+		var unixMillis int64 // Without the cluster's time, no lease counts as ended.
+		if e.view.Time.MeasuredAt != 0 {
+			unixMillis = e.readClusterTime(e.host.Now())
+		}
+		if e.config.Store.FindSnapshot(request.Snapshot.ID, unixMillis) == nil {
+			response.Error = storeread.ErrSnapshotLost
+		}
+	}
+	read.done(response, false)
 }
 
 func isDropped(store storage.Store, tables storeread.Tables) bool {
@@ -150,12 +156,9 @@ func findIntent(store storage.Store, table api.TableID, request *api.Request) (i
 	}
 }
 
-// isSnapshotUnapplied reports whether request reads a snapshot whose entry this node may still apply. The node may have
+// isSnapshotUnapplied reports whether this node may still apply the entry of request's snapshot. The node may have
 // missed a failover, so its history rules out only positions of the epochs that have ended.
 func (e *Engine) isSnapshotUnapplied(request *api.Request) bool {
-	if request.Consistency != api.AtSnapshot {
-		return false
-	}
 	state, position := e.view.State, request.Snapshot.ID.Position
 	isOutsideHistory := state != nil && position.Epoch < state.Epoch && !state.History.Contains(position)
 	return position.Index > e.log.Applied.Index && !isOutsideHistory
@@ -164,8 +167,7 @@ func (e *Engine) isSnapshotUnapplied(request *api.Request) bool {
 // startSnapshotRead is startLocalRead for a read with api.AtSnapshot. The leader may still hold a snapshot that this
 // node has lost, and knows the outcome of a waiting write. Any other error is final, and the leader may lack the snapshot.
 func (e *Engine) startSnapshotRead(now host.Time, tables storeread.Tables, read localRead) bool {
-	isUnapplied := e.isSnapshotUnapplied(read.request)
-	if isUnapplied && now < read.deadline {
+	if e.isSnapshotUnapplied(read.request) && now < read.deadline {
 		return false
 	}
 	store, unixMillis := e.config.Store, e.readClusterTime(now)
@@ -174,14 +176,12 @@ func (e *Engine) startSnapshotRead(now host.Time, tables storeread.Tables, read 
 		result, err = storeread.ReadSnapshot(store, tables, read.request, unixMillis)
 		return err
 	}, func() {
-		isServed := result.Response.Error != storeread.ErrSnapshotLost && result.UndecidedIndex == 0 && !isDropped(store, tables)
-		if !isServed {
+		if result.Response.Error == storeread.ErrSnapshotLost || result.UndecidedIndex != 0 || isDropped(store, tables) {
 			e.host.CountEvent("snapshot_read_forwarded")
+			e.declineLocalRead(read)
+		} else {
+			read.done(result.Response, true)
 		}
-		if isUnapplied && result.Response.Error == storeread.ErrSnapshotLost {
-			result.Response.Error = errSnapshotUnapplied
-		}
-		read.done(result.Response, isServed)
 	})
 	return true
 }

@@ -70,7 +70,7 @@ type progress struct {
 	waitingBatchWeight int
 	// minByteLimit is the lowest ReplyByteLimit of a read's next attempt.
 	minByteLimit int
-	// mayHaveSnapshot says that the connected node has not served a read, but may have its snapshot now or later.
+	// mayHaveSnapshot says that the connected node has not reported the loss of a read's snapshot.
 	mayHaveSnapshot bool
 	// queuedAt starts the LeaderTimeout of a queued call.
 	queuedAt host.Time

@@ -108,8 +108,8 @@ type Config struct {
 	// SendBatch, if set, replaces Host.Send for a batch to the leader. It keeps no reference to batch.
 	SendBatch func(batch *forward.RequestBatch)
 	// ReadLocal tries a STALE or AFTER read on this node, and calls done inside the gateway's machine.
-	// If it is nil, or does not serve the read, the leader does. A Dependent error with served false says that the node
-	// may serve the read's snapshot later.
+	// If it is nil, or does not serve the read, the leader does. A LOST with served false says that the node neither
+	// holds the read's snapshot nor will get it. After any other refusal, it may serve that snapshot later.
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
 	// Store, unless it is nil, supplies the first contact.
 	Store Store
@@ -286,6 +286,7 @@ func (g *Gateway) Submit(call *Call) {
 		call.joinSession()
 		call.isPipelined = isPipelined
 	} else if g.readLocal != nil {
+		call.mayHaveSnapshot = true
 		g.local.queues.push(call)
 		g.startLocalReads(call.queuedAt)
 		return

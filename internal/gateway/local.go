@@ -67,7 +67,7 @@ func (g *Gateway) startLocalRead(call *Call, now host.Time) {
 		g.local.addWeight(call, -1)
 		switch {
 		case !served:
-			call.mayHaveSnapshot = response.Error != nil && response.Error.Dependent
+			call.mayHaveSnapshot = !response.HasError(api.CodeLost)
 			g.queues.push(call)
 		case response.RequiredByteLimit > 0:
 			call.raiseByteLimit(&response)
@@ -81,7 +81,7 @@ func (g *Gateway) startLocalRead(call *Call, now host.Time) {
 
 func (g *Gateway) expireLocalReads(now host.Time) {
 	for _, call := range g.local.queues.removeExpired(now - localReadTimeout) {
-		g.forwardOverdueRead(call)
+		g.queues.push(call)
 	}
 	for g.local.running.Len() > 0 {
 		if read := g.local.running.Front(); read.call != nil {
@@ -90,16 +90,11 @@ func (g *Gateway) expireLocalReads(now host.Time) {
 			}
 			g.host.CountEvent("gateway_local_read_timeout")
 			g.local.addWeight(read.call, -1)
-			g.forwardOverdueRead(read.call)
+			g.queues.push(read.call)
 			read.call = nil
 		}
 		g.local.running.PopFront()
 	}
-}
-
-func (g *Gateway) forwardOverdueRead(call *Call) {
-	call.mayHaveSnapshot = true
-	g.queues.push(call)
 }
 
 var errSnapshotUnavailable = api.Errorf(api.CodeRefused,

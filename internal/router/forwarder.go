@@ -123,7 +123,8 @@ func (f *forwarder) receiveMessage(from *nodeConnection, received message) {
 	case routerlink.KindBatch, routerlink.KindEpochCheck:
 		f.gateway.Receive(api.NoNode, host.ChannelReply, received.body)
 	case routerlink.KindLocalRead:
-		f.finishLocalRead(received.Tag, received.body)
+		response, isServed := routerlink.DecodeLocalRead(received.body)
+		f.finishLocalRead(received.Tag, response, isServed)
 	}
 }
 

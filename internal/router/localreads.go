@@ -38,20 +38,12 @@ func (f *forwarder) startLocalRead(request *api.Request, done func(api.Response,
 }
 
 // finishLocalRead takes the first answer of any node.
-func (f *forwarder) finishLocalRead(tag uint64, answer []byte) {
-	read, isPending := f.reads.pending[tag]
-	if !isPending {
-		return
+func (f *forwarder) finishLocalRead(tag uint64, response api.Response, isServed bool) {
+	if read, isPending := f.reads.pending[tag]; isPending {
+		delete(f.reads.pending, tag)
+		f.router.pool.isWaiting.Store(len(f.reads.pending) > 0)
+		read.done(response, isServed)
 	}
-	delete(f.reads.pending, tag)
-	f.router.pool.isWaiting.Store(len(f.reads.pending) > 0)
-	batch, err := forward.DecodeReplies(answer)
-	if err != nil || len(batch.Responses) != 1 {
-		read.done(api.Response{}, false)
-		return
-	}
-	response := batch.Responses[0]
-	read.done(response, response.Error == nil || !response.Error.Dependent)
 }
 
 // moveLocalReads repeats the pending reads if the pool has another active node.
@@ -63,7 +55,7 @@ func (f *forwarder) moveLocalReads() {
 	f.reads.node = active
 	for tag, read := range f.reads.pending {
 		if active == nil {
-			f.finishLocalRead(tag, nil)
+			f.finishLocalRead(tag, api.Response{}, false)
 		} else {
 			active.link.enqueue(routerlink.KindLocalRead, tag, read.body)
 		}

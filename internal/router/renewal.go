@@ -17,7 +17,7 @@ func (l *login) relayIfLost(call *gateway.Call) {
 	done := call.Done
 	call.Done = func(call *gateway.Call) {
 		call.Done = done
-		if err := call.Response.Error; err != nil && err.Code == api.CodeLost {
+		if call.Response.HasError(api.CodeLost) {
 			go l.relayRenewal(call)
 		} else {
 			done(call)

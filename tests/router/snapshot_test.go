@@ -32,6 +32,16 @@ func TestLocalReadOfAnUnappliedSnapshotIsLeftToTheLeader(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, batch.Responses[0].Error.Dependent)
 
+	// The node's rights may be outdated, so its denial says nothing about the snapshot.
+	answer, err = l.sendRequest(routerlink.KindLocalRead, api.Request{
+		Kind: api.KindGet, Table: []byte("sailings"), Key: []byte("k"), ReplyByteLimit: 100,
+		Consistency: api.AtSnapshot, Snapshot: &api.SnapshotRequest{ID: api.SnapshotID{Position: api.Position{Epoch: 1, Index: 1}}},
+	})
+	require.NoError(t, err)
+	response, isServed := routerlink.DecodeLocalRead(answer)
+	require.False(t, isServed)
+	require.True(t, response.HasError(api.CodeRefused))
+
 	routed := dialAddress(t, manifest.Routers[0].ClientAddress)
 	requireSuccess(t, routed, "AUTH root secret")
 	_, err = fmt.Fprintf(routed, "GET bookings k AT %v\r\n", id)

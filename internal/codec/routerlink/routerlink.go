@@ -44,8 +44,7 @@ const (
 	// KindBatch has a forward.RequestBatch for the leader, or a forward.ReplyBatch from it, and no tag. The Credential of
 	// a request is the ID of its session.
 	KindBatch Kind = iota
-	// KindLocalRead has the same with one read for the node's own store. An empty answer leaves the read to the leader.
-	// From api.ClusterVersion5 on, so does a Dependent error, which adds that the node may serve the snapshot later.
+	// KindLocalRead has the same with one read for the node's own store. EncodeLocalRead builds the answer.
 	KindLocalRead
 	// KindStatus has a StatusQuery, or a Status, in JSON. It needs no login.
 	KindStatus

@@ -177,22 +177,26 @@ func (l *link) startLocalRead(tag uint64, body []byte) error {
 	request := &batch.Requests[0]
 	owner := fairshare.Owner{User: request.User, Address: l.owner.Address}
 	if auth.CheckRequest(s.service.GetState(), request) != nil || !s.budget.TryAcquire(owner, weight, 0) {
-		l.enqueue(routerlink.KindLocalRead, tag, nil)
+		l.answerLocalRead(tag, request, api.Response{}, false)
 		return nil
 	}
 	s.backend.ReadLocal(request, func(response api.Response, isServed bool) {
-		response.Kind = request.Kind
 		s.service.Post(func() {
 			s.budget.Release(owner, weight)
-			var answer []byte
-			state := s.service.GetState()
-			// A router of an earlier version would pass a Dependent error to its client, instead of asking the leader.
-			mayServeLater := response.Error != nil && response.Error.Dependent && state.GetClusterVersion() >= api.ClusterVersion5
-			if (isServed || mayServeLater) && service.CheckRead(state, request) == nil {
-				answer = forward.EncodeReplies(&forward.ReplyBatch{Responses: []api.Response{response}})
+			if service.CheckRead(s.service.GetState(), request) != nil {
+				response, isServed = api.Response{}, false
 			}
-			l.enqueue(routerlink.KindLocalRead, tag, answer)
+			l.answerLocalRead(tag, request, response, isServed)
 		})
 	})
 	return nil
+}
+
+func (l *link) answerLocalRead(tag uint64, request *api.Request, response api.Response, isServed bool) {
+	var answer []byte
+	// A router of an earlier release would pass a Dependent error to its client, instead of asking the leader.
+	if isServed || l.release.MaxClusterVersion >= api.ClusterVersion5 {
+		answer = routerlink.EncodeLocalRead(request, response, isServed)
+	}
+	l.enqueue(routerlink.KindLocalRead, tag, answer)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 var snapshotSeedCount = flag.Uint64("snapshot-seeds", 80, "number of seeds of TestSnapshotsUnderRandomFaults")
@@ -135,4 +136,27 @@ func TestSnapshotsUnderRandomFaults(t *testing.T) {
 		t.Log(name, eventCounts[name])
 	}
 	t.Log("snapshot_read_in_doubt", eventCounts["snapshot_read_in_doubt"])
+}
+
+// F394: b2 holds the snapshot, and declines the read because its control state lacks the table.
+func TestSnapshotIsNotLostThroughANodeWithAnOutdatedState(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	snapshot := s.requireSuccess(s.startCall("b2", api.Request{
+		Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: time.Minute},
+	}))
+	s.runFor(50 * time.Millisecond)
+	s.flushAndRestartNodes("a2,a3,b1,b3,c1,c2")
+	s.killNodes("a1")
+	require.NotEqual(t, "b2", s.waitForLeader(2))
+	outdated := newNodeSet(s.findNode("b2"))
+	heal := s.dropMessages(matchChannels(matchOneWay(^outdated, outdated), host.ChannelControl))
+	s.proposeOn(s.findLeader(), metadata.Command{CreateTable: &metadata.Table{Name: "later"}}, nil)
+	s.requireCondition(func() bool { return s.state.FindTable("later") != nil })
+	s.runFor(20 * time.Millisecond)
+	read := newGet("later", "k")
+	read.Consistency, read.Snapshot = api.AtSnapshot, &api.SnapshotRequest{ID: snapshot.GetSnapshotID()}
+	s.requireErrorText(api.CodeRefused, "repeat the read", s.startCall("b2", read))
+	heal()
+	s.runFor(time.Second)
+	s.requireErrorText(api.CodeErr, api.NewerTableSuffix, s.startCall("b2", read))
 }
