@@ -12,7 +12,7 @@ A model-written check by reading the code and by scripts against real processes:
 | [F698](bugs/f698-fault-suite-demands-final-errors-of-0.4.0.md) | The fault suite required final errors before `upgrade finalize` |
 | [F699](bugs/f699-recovery-of-several-directories-not-repeatable.md) | `recover --in-place` with several directories could not be repeated |
 | [F700](bugs/f700-table-estimate-multiplies-unflushed-rows.md) | A table's estimate multiplied the rows that awaited their flush |
-| [F701](bugs/f701-killed-import-overwrites-later-row.md) | Open: a delayed transaction of a killed import overwrites a later row |
+| [F701](bugs/f701-killed-import-overwrites-later-row.md) | A delayed transaction of a killed import overwrote a later row. Fixed later, except for [deleted keys](bugs/f771-killed-import-creates-deleted-row.md) |
 
 ## Tried
 

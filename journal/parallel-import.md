@@ -18,7 +18,7 @@ A unique index breaks that argument: a later line could take a value that an ear
 ## `--if-absent`
 
 Every put has `IFABSENT`, so the leader decides. A conflict names only the first key that exists, and removing one key for each attempt is quadratic in a repeated import.
-So after a conflict the importer reads the transaction's keys, and omits those that exist. An import of new rows makes no reads. A put that skips instead of failing would save those reads, but needs a new operation in the log's protocol.
+So after a conflict the importer reads the transaction's keys, and omits those that exist. An import of new rows makes no reads. An import that overwrites now works the same way, with `IFVERSION` ([F701](bugs/f701-killed-import-overwrites-later-row.md)). A put that skips instead of failing would save those reads, but needs a new operation in the log's protocol.
 A line that deletes is rejected with `--if-absent`, whose purpose is that no existing row changes.
 
 ## Measured

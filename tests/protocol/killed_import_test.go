@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -10,12 +11,23 @@ import (
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
-// A killed import cannot cancel its transaction, and the next one does not know its ID.
-func TestKnownBugF701DelayedTransactionOfAKilledImportOverwritesALaterRow(t *testing.T) {
+var requestIDPattern = regexp.MustCompile(`\r\nID\r\n\$\d+\r\n(\S+)`)
+
+// runAfterKilledImport runs the commands before, kills an import of the key k whose transaction a proxy delays, runs the
+// commands after, and then delivers the transaction. It returns the key's final value, or "" if it is absent.
+func runAfterKilledImport(t *testing.T, before, after []string) string {
 	t.Parallel()
 	node := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true}).GetManifest().Nodes[0]
-	proxy := startDelayingProxy(t, node.ClientAddress)
-	releaseWrite := proxy.delayText("earlier")
+	direct, proxy := dialAddress(t, node.ClientAddress), startDelayingProxy(t, node.ClientAddress)
+	for _, line := range before {
+		direct.requireSuccess(line)
+	}
+	// The import first expects an absent key.
+	gateText := "earlier"
+	if len(before) > 0 {
+		gateText = "IFVERSION"
+	}
+	releaseWrite := proxy.delayText(gateText)
 	arguments := []string{"import", "-", "--table", "bookings", "--addr", proxy.address}
 	importer := devcluster.NewCommand(t.Context(), 0, clustertest.GetExecutable(), arguments)
 	importer.Stdin = strings.NewReader(`{"key": "k", "value": "earlier"}`)
@@ -24,10 +36,37 @@ func TestKnownBugF701DelayedTransactionOfAKilledImportOverwritesALaterRow(t *tes
 	require.NoError(t, importer.Process.Kill())
 	require.Error(t, importer.Wait())
 
-	direct := dialAddress(t, node.ClientAddress)
-	direct.requireSuccess("PUT bookings k later")
+	for _, line := range after {
+		direct.requireSuccess(line)
+	}
 	releaseWrite()
+	requestID := requestIDPattern.FindStringSubmatch(*proxy.delayedChunk.Load())[1]
 	require.Eventually(t, func() bool {
-		return direct.runLine("GET bookings k").GetField("value").GetText() == "earlier"
+		state := direct.runLine("OUTCOME " + requestID).GetField("state").GetText()
+		return state == "committed" || state == "conflict"
 	}, waitTimeout, pollInterval)
+	return direct.runLine("GET bookings k").GetField("value").GetText()
+}
+
+// F701: a killed import cannot cancel its transaction, and the next one does not know its ID.
+func TestDelayedTransactionOfAKilledImportKeepsALaterRow(t *testing.T) {
+	t.Parallel()
+	old := []string{"PUT bookings k old"}
+	for name, test := range map[string]struct {
+		before, after []string
+		expected      string
+	}{
+		"created":  {nil, []string{"PUT bookings k later"}, "later"},
+		"replaced": {old, []string{"PUT bookings k later"}, "later"},
+		"deleted":  {old, []string{"DELETE bookings k"}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, test.expected, runAfterKilledImport(t, test.before, test.after))
+		})
+	}
+}
+
+// An absent key has no version, so no condition tells whether it has existed meanwhile.
+func TestKnownBugF771DelayedTransactionOfAKilledImportCreatesADeletedRow(t *testing.T) {
+	require.Equal(t, "earlier", runAfterKilledImport(t, nil, []string{"PUT bookings k later", "DELETE bookings k"}))
 }

@@ -26,6 +26,8 @@ type delayingProxy struct {
 	gates sync.Map
 	// hasDelayed says that some input has reached a gate.
 	hasDelayed atomic.Bool
+	// delayedChunk is the last such input.
+	delayedChunk atomic.Pointer[string]
 }
 
 func startDelayingProxy(t *testing.T, target string) *delayingProxy {
@@ -62,6 +64,7 @@ func (p *delayingProxy) forwardConnection(ctx context.Context, accepted net.Conn
 	copyChunks(dialed, accepted, func(chunk []byte) []byte {
 		for text, gate := range p.gates.Range {
 			if bytes.Contains(chunk, []byte(text.(string))) {
+				p.delayedChunk.Store(new(string(chunk)))
 				p.hasDelayed.Store(true)
 				select {
 				case <-gate.(chan struct{}):

@@ -5,30 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 )
 
-const (
-	// cancelTimeout bounds the attempt to make an unknown outcome final, also after an interrupt.
-	cancelTimeout = 10 * time.Second
-	// maxConcurrentReads bounds a batch's reads of its keys.
-	maxConcurrentReads = 128
-)
+// cancelTimeout bounds the attempt to make an unknown outcome final, also after an interrupt.
+const cancelTimeout = 10 * time.Second
 
 // batch holds the rows of consecutive lines, and commits them in order.
 type batch struct {
 	rows      []row
 	scope     string
 	byteCount int
-	keyHashes []uint64
+	// maxOperationCount bounds the operations of a transaction of rows.
+	maxOperationCount int
+	keyHashes         []uint64
 
 	destination Destination
 	options     *ImportOptions
+	// expectsRows is shared by the import's batches, and says that the last of them to read its keys has found a row.
+	expectsRows *atomic.Bool
 	// The fields below belong to the batch's goroutine until ended is closed. nextLine is the first that it has not imported.
 	ended                             chan struct{}
 	nextLine                          int
@@ -40,8 +39,9 @@ type batch struct {
 
 func (b *batch) getLastLine() int { return b.rows[len(b.rows)-1].lineNumber }
 
-func (b *batch) start(ctx context.Context, destination Destination, options *ImportOptions) {
-	b.destination, b.options, b.ended, b.rowCountByRule = destination, options, make(chan struct{}), map[string]int{}
+func (b *batch) start(ctx context.Context, w *window) {
+	b.destination, b.options, b.expectsRows = w.destination, &w.options, &w.expectsRows
+	b.ended, b.rowCountByRule = make(chan struct{}), map[string]int{}
 	go func() {
 		defer close(b.ended)
 		b.err = b.commitRows(ctx, b.rows)
@@ -57,8 +57,9 @@ func (b *batch) hasEnded() bool {
 	}
 }
 
-// commitRows bisects a transaction that an index rejects. The halves may be within api.MaxIndexChangeBytes, which only the
-// leader can evaluate. Otherwise the bisection imports the lines before the rejected one, and names that line.
+// commitRows bisects a transaction that an index rejects, or whose rows another client keeps changing. The halves may be
+// within api.MaxIndexChangeBytes, which only the leader can evaluate, and take less time between their reads and their
+// write. Otherwise the bisection imports the lines before the rejected one, and names that line.
 func (b *batch) commitRows(ctx context.Context, rows []row) error {
 	lastLine := rows[len(rows)-1].lineNumber
 	converted, expiredCount, err := b.convertExpiries(ctx, rows)
@@ -67,7 +68,7 @@ func (b *batch) commitRows(ctx context.Context, rows []row) error {
 	if err == nil {
 		written, rule, err = b.writeRows(ctx, converted, lastLine)
 	}
-	if half := len(rows) / 2; half > 0 && isIndexRejection(err) {
+	if half := len(rows) / 2; half > 0 && isRowRejection(err) {
 		if err := b.commitRows(ctx, rows[:half]); err != nil {
 			return err
 		}
@@ -85,8 +86,7 @@ func (b *batch) commitRows(ctx context.Context, rows []row) error {
 	return nil
 }
 
-// isIndexRejection relies on writeRows handling the only condition, so that any other conflict is from an index.
-func isIndexRejection(err error) bool {
+func isRowRejection(err error) bool {
 	failure, isFailure := errors.AsType[*client.Error](err)
 	return isFailure && (failure.Code == client.ErrConflict ||
 		(failure.Code == client.ErrInvalid && failure.Reason == string(api.ErrorUnindexable)))
@@ -117,66 +117,6 @@ func (b *batch) convertExpiries(ctx context.Context, rows []row) (converted []ro
 		converted = append(converted, row)
 	}
 	return converted, expiredCount, nil
-}
-
-// writeRows commits one transaction, and overwrites rows. With IfAbsent, the leader checks every key that is written. A
-// conflict names only one, so the others that exist are found by reads: a repetition for each would be quadratic.
-func (b *batch) writeRows(ctx context.Context, rows []row, lastLine int) (written []row, rule string, err error) {
-	for len(rows) > 0 {
-		operations := make([]client.Operation, len(rows))
-		for j := range rows {
-			operations[j] = rows[j].newOperation(b.options.IfAbsent)
-		}
-		rule, err = b.commitOperations(ctx, lastLine, operations)
-		failure, isFailure := errors.AsType[*client.Error](err)
-		if !isFailure || failure.Code != client.ErrConflict || failure.Reason != api.ConflictExists.String() {
-			return rows, rule, err
-		}
-		if rows, err = b.omitExistingRows(ctx, slices.Delete(rows, failure.Operation-1, failure.Operation)); err != nil {
-			return nil, "", err
-		}
-	}
-	return nil, "", nil
-}
-
-func (r *row) newOperation(ifAbsent bool) client.Operation {
-	if r.isDelete {
-		return client.Delete(r.table, string(r.key))
-	}
-	put := client.Put(r.table, string(r.key), r.value)
-	if r.ttl != 0 {
-		put = put.WithTTL(r.ttl)
-	}
-	if ifAbsent {
-		put = put.IfAbsent()
-	}
-	return put
-}
-
-// omitExistingRows also omits each row whose key is that of an earlier one.
-func (b *batch) omitExistingRows(ctx context.Context, rows []row) (absent []row, err error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentReads)
-	isAbsent, isRead := make([]bool, len(rows)), map[[2]string]bool{}
-	for j := range rows {
-		if table, key := rows[j].table, string(rows[j].key); !isRead[[2]string{table, key}] {
-			isRead[[2]string{table, key}] = true
-			group.Go(func() error {
-				item, err := b.destination.Get(ctx, table, key, client.ReadOptions{})
-				isAbsent[j] = !item.Found
-				return err
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	for j := range rows {
-		if isAbsent[j] {
-			absent = append(absent, rows[j])
-		}
-	}
-	return absent, nil
 }
 
 func (b *batch) commitOperations(ctx context.Context, lastLine int, operations []client.Operation) (rule string, _ error) {

@@ -204,13 +204,15 @@ func (i *importer) importBlock(ctx context.Context, lines []inputLine) error {
 			return fmt.Errorf("line %d: %w", parsed.lineNumber, err)
 		}
 		scope := cmp.Or(i.options.Scope, i.defaultScopes[parsed.table])
-		if scope != i.batch.scope || len(i.batch.rows) == i.window.maxBatchRows || i.batch.byteCount >= batchBytes {
+		if scope != i.batch.scope || len(i.batch.rows) == i.window.maxBatchRows || i.batch.byteCount >= batchBytes ||
+			i.batch.maxOperationCount+parsed.getMaxOperationCount() > api.MaxOperations {
 			if err := i.startBatch(ctx); err != nil {
 				return err
 			}
 		}
 		i.batch.rows = append(i.batch.rows, *parsed)
 		i.batch.scope = scope
+		i.batch.maxOperationCount += parsed.getMaxOperationCount()
 		i.batch.byteCount += len(parsed.key) + len(parsed.value)
 	}
 	return nil

@@ -31,6 +31,10 @@ type mockDestination struct {
 	cancelState string
 }
 
+func getField(operation client.Operation, name string) reflect.Value {
+	return reflect.ValueOf(operation).FieldByName(name)
+}
+
 func (*mockDestination) ListTables(context.Context) ([]client.TableSettings, error) {
 	return []client.TableSettings{
 		{Name: "t", DefaultScope: new("strict")}, {Name: "events", DefaultScope: new("async")},
@@ -49,7 +53,7 @@ func (d *mockDestination) Commit(
 	}
 	d.transactions = append(d.transactions, operations)
 	d.scopes = append(d.scopes, options.Scope)
-	if reflect.ValueOf(operations[0]).FieldByName("table").String() == "events" {
+	if getField(operations[0], "table").String() == "events" {
 		return client.Receipt{Rule: "async"}, nil
 	}
 	return client.Receipt{Rule: "strict"}, nil
@@ -85,9 +89,8 @@ func TestEquivalentFilesImportTheSameRows(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, map[string]int{"strict": 2, "async": 1}, result.RowCountByRule)
 		assert.Equal(t, [][]client.Operation{
-			{client.Put("t", "ä", nil), client.Put("t", "\xff", []byte(`{"weight": 1.50, "note": null}`))}, {
-				client.Put("events", "12345678901234567890", []byte("7")),
-			},
+			{client.Put("t", "ä", nil).IfAbsent(), client.Put("t", "\xff", []byte(`{"weight": 1.50, "note": null}`)).IfAbsent()},
+			{client.Put("events", "12345678901234567890", []byte("7")).IfAbsent()},
 		}, destination.transactions)
 	}
 }
@@ -182,18 +185,19 @@ func TestExpiryCountsFromTheClustersTime(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []int{3, 1, 5}, []int{result.RowCount, result.ExpiredRowCount, result.NextLine})
 	assert.Equal(t, [][]client.Operation{{
+		client.Check("t", "due").IfAbsent(),
 		client.Delete("t", "due"),
-		client.Put("t", "absolute", nil).WithTTL(61 * time.Second),
-		client.Put("t", "relative", nil).WithTTL(5 * time.Second),
-		client.Put("t", "permanent", nil),
+		client.Put("t", "absolute", nil).WithTTL(61 * time.Second).IfAbsent(),
+		client.Put("t", "relative", nil).WithTTL(5 * time.Second).IfAbsent(),
+		client.Put("t", "permanent", nil).IfAbsent(),
 	}}, destination.transactions)
 }
 
 func TestExpiredLineLeavesNoOlderRowOfItsKey(t *testing.T) {
 	const text = `{"key": "k", "value": "old"}
 		{"key": "k", "value": "new", "expires_at": 1700000000000}`
-	put := client.Put("t", "k", []byte("old"))
-	for ifAbsent, expected := range map[bool][]client.Operation{false: {put, client.Delete("t", "k")}, true: {put.IfAbsent()}} {
+	put := client.Put("t", "k", []byte("old")).IfAbsent()
+	for ifAbsent, expected := range map[bool][]client.Operation{false: {put, client.Delete("t", "k")}, true: {put}} {
 		var destination mockDestination
 		result, err := destination.importText(t, text, jsonl.ImportOptions{Table: "t", IfAbsent: ifAbsent})
 		require.NoError(t, err)
@@ -226,6 +230,7 @@ func FuzzImport(f *testing.F) {
 		var destination mockDestination
 		result, err := destination.importText(t, text, jsonl.ImportOptions{})
 		require.Equal(t, err == nil, result.Complete)
-		require.Len(t, slices.Concat(destination.transactions...), result.RowCount+result.ExpiredRowCount)
+		isCheck := func(operation client.Operation) bool { return getField(operation, "name").String() == "CHECK" }
+		require.Len(t, slices.DeleteFunc(slices.Concat(destination.transactions...), isCheck), result.RowCount+result.ExpiredRowCount)
 	})
 }

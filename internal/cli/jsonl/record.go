@@ -37,6 +37,10 @@ type row struct {
 	ttl        time.Duration
 	expiresAt  time.Time
 	isDelete   bool
+	// isRepeated says that an earlier row of the transaction has the key. Otherwise exists and version are the key's
+	// expected state.
+	isRepeated, exists bool
+	version            api.Position
 }
 
 // parseLine returns the row that a line describes. Its table may be empty.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -29,6 +30,7 @@ type window struct {
 	// hasUniqueIndex is keyed by table.
 	hasUniqueIndex map[string]bool
 	seed           maphash.Seed
+	expectsRows    atomic.Bool
 	// running holds the batches that are not in result yet, oldest first. lastBatches has the last of them for each key.
 	running     []*batch
 	lastBatches map[uint64]*batch
@@ -92,7 +94,7 @@ func (w *window) startBatch(ctx context.Context, b *batch) error {
 		b.nextLine = w.running[len(w.running)-1].getLastLine() + 1
 	}
 	w.running = append(w.running, b)
-	b.start(ctx, w.destination, &w.options)
+	b.start(ctx, w)
 	return nil
 }
 

@@ -3,9 +3,11 @@ package jsonl_test
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"maps"
+	"math"
 	"math/rand/v2"
-	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/cli/jsonl"
 )
 
@@ -42,11 +45,16 @@ func (d *modelDestination) ListIndexes(context.Context, string) ([]client.IndexS
 	return []client.IndexStatus{{IndexDefinition: client.IndexDefinition{Table: "t", Unique: d.isUnique}}}, nil
 }
 
+// getVersion is enough for tests that never give a key the same value twice.
+func getVersion(value string) client.Position {
+	return client.Position{Epoch: 1, Index: uint64(crc32.ChecksumIEEE([]byte(value)))}
+}
+
 func (d *modelDestination) Get(_ context.Context, _, key string, _ client.ReadOptions) (item client.Item, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	_, item.Found = d.rows[key]
-	return item, nil
+	value, isFound := d.rows[key]
+	return client.Item{Found: isFound, Row: client.Row{Version: getVersion(value)}}, nil
 }
 
 func (d *modelDestination) Commit(_ context.Context, _ client.WriteOptions, operations ...client.Operation) (client.Receipt, error) {
@@ -68,22 +76,31 @@ func (d *modelDestination) Commit(_ context.Context, _ client.WriteOptions, oper
 	if d.beforeCommit != nil {
 		d.beforeCommit()
 	}
+	d.transactions = append(d.transactions, operations)
+	return client.Receipt{Rule: "strict"}, d.applyOperations(operations)
+}
+
+func (d *modelDestination) applyOperations(operations []client.Operation) error {
+	if len(operations) > api.MaxOperations {
+		return &client.Error{Code: client.ErrInvalid}
+	}
 	rows := maps.Clone(d.rows)
 	for i, operation := range operations {
-		fields := reflect.ValueOf(operation)
-		key := fields.FieldByName("key").String()
-		_, exists := rows[key]
-		switch {
-		case fields.FieldByName("name").String() == "DELETE":
+		key, modifiers := getField(operation, "key").String(), fmt.Sprint(getField(operation, "modifiers"))
+		value, exists := rows[key]
+		switch name := getField(operation, "name").String(); {
+		case exists && modifiers == "[IFABSENT]":
+			return &client.Error{Code: client.ErrConflict, Operation: i + 1, Reason: "exists"}
+		case strings.HasPrefix(modifiers, "[IFVERSION") && (!exists || modifiers != fmt.Sprintf("[IFVERSION %v]", getVersion(value))):
+			return &client.Error{Code: client.ErrConflict, Operation: i + 1, Reason: "version"}
+		case name == "DELETE":
 			delete(rows, key)
-		case exists && fields.FieldByName("modifiers").Len() > 0:
-			return client.Receipt{}, &client.Error{Code: client.ErrConflict, Operation: i + 1, Reason: "exists"}
-		default:
-			rows[key] = fields.FieldByName("operand").String()
+		case name == "PUT":
+			rows[key] = getField(operation, "operand").String()
 		}
 	}
 	d.rows = rows
-	return client.Receipt{Rule: "strict"}, nil
+	return nil
 }
 
 func (d *modelDestination) runImport(t *testing.T, text string, options jsonl.ImportOptions) (jsonl.ImportResult, error) {
@@ -190,6 +207,57 @@ func TestRateLimitsTheRows(t *testing.T) {
 			_, err := newModelDestination(0).runImport(t, formatDistinctLines(10*rowsPerSecond+2), jsonl.ImportOptions{RowsPerSecond: rowsPerSecond})
 			require.NoError(t, err)
 			assert.InDelta(t, 10, time.Since(startTime).Seconds(), 0.2)
+		})
+	}
+}
+
+// F701: any attempt may be delivered after another client's write.
+func TestDelayedTransactionChangesNoLaterRow(t *testing.T) {
+	const put, deletion = `{"key": "k", "value": "imported"}` + "\n", `{"key": "k", "delete": true}` + "\n"
+	for _, text := range []string{put, deletion, put + deletion, deletion + put} {
+		for _, rows := range []map[string]string{{}, {"k": "earlier"}} {
+			synctest.Test(t, func(t *testing.T) {
+				destination := newModelDestination(0)
+				destination.rows = rows
+				_, err := destination.runImport(t, text, jsonl.ImportOptions{})
+				require.NoError(t, err)
+				require.Equal(t, strings.HasSuffix(text, put), destination.rows["k"] == "imported")
+				require.Equal(t, strings.HasSuffix(text, put), len(destination.rows) == 1)
+				destination.rows["k"] = "later"
+				for _, operations := range destination.transactions {
+					require.ErrorIs(t, destination.applyOperations(operations), client.ErrConflict)
+				}
+			})
+		}
+	}
+}
+
+func TestDeletionsOfAbsentKeysStayWithinTheOperationLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		text := strings.ReplaceAll(formatDistinctLines(2000), `"value": "imported"`, `"delete": true`)
+		result, err := newModelDestination(0).runImport(t, text, jsonl.ImportOptions{})
+		require.NoError(t, err)
+		require.Equal(t, 2000, result.RowCount)
+	})
+}
+
+func TestRowThatKeepsChangingIsRetriedAlone(t *testing.T) {
+	for _, changeCount := range []int{100, math.MaxInt} {
+		synctest.Test(t, func(t *testing.T) {
+			destination := newModelDestination(0)
+			destination.beforeCommit = func() {
+				if destination.commitCount < changeCount {
+					destination.rows["40"] = fmt.Sprint("live", destination.commitCount)
+				}
+			}
+			result, err := destination.runImport(t, formatDistinctLines(100), jsonl.ImportOptions{})
+			if changeCount == math.MaxInt {
+				require.ErrorContains(t, err, "lines 41 to 41: another client changed the row before each of 1000 attempts")
+				require.Equal(t, 41, result.NextLine)
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, slices.Repeat([]string{"imported"}, 100), slices.Collect(maps.Values(destination.rows)))
 		})
 	}
 }
