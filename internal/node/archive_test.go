@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
@@ -18,9 +19,10 @@ import (
 )
 
 // archiveLog returns the location of an archive of the node's whole log.
-func (n *testNode) archiveLog() string {
+func (n *testNode) archiveLog(recipients ...age.Recipient) string {
 	output, err := archive.Open(n.t.TempDir())
 	require.NoError(n.t, err)
+	output.Recipients = recipients
 	connected := n.connectClient()
 	require.NoError(n.t, connected.Connect(n.t.Context()))
 	nodes := []archive.Node{{RunAdmin: connected.RunAdminOperation}}
@@ -33,17 +35,17 @@ func (n *testNode) archiveLog() string {
 }
 
 // restoreNode returns a node that has not started.
-func restoreNode(t *testing.T, directory string, point backup.Point) *testNode {
+func restoreNode(t *testing.T, directory string, point backup.Point, identities ...age.Identity) *testNode {
 	n := configureNodes(t, "x1")[0]
 	target := n.getTarget()
-	target.Point = point
+	target.Point, target.Identities = point, identities
 	_, err := backup.Restore(t.Context(), directory, target)
 	require.NoError(t, err)
 	return n
 }
 
-func restoreToPoint(t *testing.T, directory string, point backup.Point) *testNode {
-	n := restoreNode(t, directory, point)
+func restoreToPoint(t *testing.T, directory string, point backup.Point, identities ...age.Identity) *testNode {
+	n := restoreNode(t, directory, point, identities...)
 	startNodes(n)
 	n.waitForMetric("quorate_ready", 1)
 	return n

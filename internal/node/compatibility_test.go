@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
@@ -21,6 +22,7 @@ import (
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage/kvstore"
+	"github.com/tervola/quorate/internal/storage/valuelog"
 )
 
 var archiveName = flag.String("write-archive", "", "create testdata/formats/NAME.zip with this version")
@@ -40,6 +42,13 @@ type archiveContents struct {
 	// log. Releases before 0.3.0 have neither.
 	EarlierRows     map[string]archivedRow `json:"earlier_rows"`
 	EarlierPosition string                 `json:"earlier_position"`
+	// ClusterVersion is 0 before release 0.5.0, which also added the next three fields.
+	ClusterVersion int               `json:"cluster_version"`
+	Documents      archivedDocuments `json:"documents"`
+	// Cursors holds the position of each partition of the named consumer.
+	Cursors []api.Position `json:"cursors"`
+	// Identity is the private key of the directory "encrypted", which has the same backups and log.
+	Identity string `json:"identity"`
 	// hasLegacyIDs says that release 0.1 wrote the archive.
 	hasLegacyIDs bool
 }
@@ -50,7 +59,7 @@ type archivedRow struct {
 }
 
 // Each archive holds a data directory and a backup that one release wrote, and from 0.3.0 on an incremental backup and
-// an archived log. Never change a released one.
+// an archived log. From 0.5.0 on, it has encrypted copies too. Never change a released one.
 func TestArchivedFormatsAreReadable(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob(filepath.Join(archiveDirectory, "*.zip"))
@@ -65,9 +74,14 @@ func TestArchivedFormatsAreReadable(t *testing.T) {
 				require.NotZero(t, storedvalue.GetDictionaryID(readStoredValue(t, data, "flushed/document").Data))
 				require.False(t, readStoredValue(t, data, "unflushed/document").Found)
 			})
+			valueFiles, err := filepath.Glob(datadir.GetStorePath(n.options.DataDirectory) + "/data/*" + valuelog.Extension)
+			require.NoError(t, err)
+			require.Equal(t, expected.ClusterVersion >= api.ClusterVersion5, len(valueFiles) > 0)
 			n.checkArchivedContents(expected, expected.ChangeCount)
 		})
-		t.Run(filepath.Base(path)+"/conversion", func(t *testing.T) { checkConversion(t, path) })
+		if expected.ClusterVersion < api.ClusterVersion5 {
+			t.Run(filepath.Base(path)+"/conversion", func(t *testing.T) { checkConversion(t, path) })
+		}
 		t.Run(filepath.Base(path)+"/recover", func(t *testing.T) {
 			n := configureNodes(t, "x1")[0]
 			survivor, _ := extractArchive(t, path)
@@ -76,16 +90,30 @@ func TestArchivedFormatsAreReadable(t *testing.T) {
 			require.NoError(t, errors.Join(recovery.CreateCluster(t.Context(), n.getTarget()), recovery.Close()))
 			n.checkArchivedContents(expected, 0)
 		})
-		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {
-			restoreNode(t, filepath.Join(directory, "backup"), backup.Point{}).checkArchivedContents(expected, 0)
-		})
-		if expected.EarlierPosition == "" {
+		t.Run(filepath.Base(path), func(t *testing.T) { checkArchivedBackups(t, directory, expected) })
+		if expected.Identity == "" {
 			continue
 		}
-		t.Run(filepath.Base(path)+"/increment", func(t *testing.T) {
-			restoreNode(t, filepath.Join(directory, "increment"), backup.Point{}).checkArchivedContents(expected, 0)
+		t.Run(filepath.Base(path)+"/encrypted", func(t *testing.T) {
+			identity, err := age.ParseX25519Identity(expected.Identity)
+			require.NoError(t, err)
+			_, err = backup.Restore(t.Context(), filepath.Join(directory, "encrypted", "backup"), configureNodes(t, "x1")[0].getTarget())
+			require.ErrorContains(t, err, "encrypted")
+			checkArchivedBackups(t, filepath.Join(directory, "encrypted"), expected, identity)
 		})
-		t.Run(filepath.Base(path)+"/log", func(t *testing.T) { checkArchivedLog(t, directory, expected) })
+	}
+}
+
+func checkArchivedBackups(t *testing.T, directory string, expected archiveContents, identities ...age.Identity) {
+	checkBackup := func(name string) {
+		t.Run(name, func(t *testing.T) {
+			restoreNode(t, filepath.Join(directory, name), backup.Point{}, identities...).checkArchivedContents(expected, 0)
+		})
+	}
+	checkBackup("backup")
+	if expected.EarlierPosition != "" {
+		checkBackup("increment")
+		t.Run("log", func(t *testing.T) { checkArchivedLog(t, directory, expected, identities...) })
 	}
 }
 
@@ -116,20 +144,21 @@ func checkConversion(t *testing.T, path string) {
 	n.checkArchivedContents(expected, expected.ChangeCount)
 }
 
-func checkArchivedLog(t *testing.T, directory string, expected archiveContents) {
+func checkArchivedLog(t *testing.T, directory string, expected archiveContents, identities ...age.Identity) {
 	base, point := filepath.Join(directory, "base"), backup.Point{Archive: filepath.Join(directory, "archive")}
-	_, err := backup.Verify(t.Context(), base, point.Archive, nil)
+	_, err := backup.Verify(t.Context(), base, point.Archive, nil, identities...)
 	require.NoError(t, err)
-	restoreNode(t, base, point).checkArchivedContents(expected, 0)
+	restoreNode(t, base, point, identities...).checkArchivedContents(expected, 0)
 
 	point.Position = new(parsePosition(t, expected.EarlierPosition))
 	require.NotEqual(t, expected.Rows, expected.EarlierRows)
-	require.Equal(t, expected.EarlierRows, restoreToPoint(t, base, point).logInAs("operator").readArchivedRows())
+	restored := restoreToPoint(t, base, point, identities...).logInAs("operator")
+	require.Equal(t, expected.EarlierRows, restored.readArchivedRows("bookings"))
 }
 
-func (n *testNode) readArchivedRows() map[string]archivedRow {
+func (n *testNode) readArchivedRows(table string) map[string]archivedRow {
 	rows := map[string]archivedRow{}
-	for _, row := range n.requireSuccess("RANGE", "bookings", "", "", "LIMIT", "10000").GetField("rows").Elements {
+	for _, row := range n.requireSuccess("RANGE", table, "", "", "LIMIT", "10000").GetField("rows").Elements {
 		rows[row.Elements[0].GetText()] = archivedRow{[]byte(row.Elements[1].GetText()), row.Elements[2].GetText()}
 	}
 	return rows
@@ -176,8 +205,12 @@ func (n *testNode) checkArchivedContents(expected archiveContents, changeCount i
 			require.Equal(t, position, n.sendCounterTransaction(id, "SCOPE", "archived"))
 		}
 	}
-	require.Equal(t, expected.Rows, n.readArchivedRows())
+	require.Equal(t, expected.Rows, n.readArchivedRows("bookings"))
 	require.Len(t, n.requireSuccess("CHANGES", "0:0", "LIMIT", "10000").GetField("changes").Elements, changeCount)
+	if expected.ClusterVersion >= api.ClusterVersion5 {
+		n.checkArchivedDocuments(expected.Documents)
+		require.Equal(t, expected.Cursors, n.listCursors())
+	}
 	n.writeRows(0, 1, "archived")
 	stopNodes(n)
 	n.useStore(func(data *kvstore.Store) {
@@ -233,6 +266,7 @@ func (w *archiveWriter) writeEveryKind(prefix string) {
 	w.Rows["counter"] = archivedRow{fmt.Append(nil, 7*len(w.Requests)), w.Requests[prefix]}
 	delete(w.Rows, deletedKeys[prefix])
 	w.ChangeCount += 2
+	w.writeDocuments(prefix)
 }
 
 func TestWriteArchive(t *testing.T) {
@@ -248,7 +282,13 @@ func TestWriteArchive(t *testing.T) {
 		`{"name": "operator", "password": "archived", "rights": {"*": "admin"}}`)
 	n.user = "operator"
 	n.password = "archived"
-	w := archiveWriter{n, archiveContents{Rows: map[string]archivedRow{}, Requests: map[string]string{}}}
+	identity, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	w := archiveWriter{n, archiveContents{
+		Rows: map[string]archivedRow{}, Requests: map[string]string{},
+		ClusterVersion: api.GetRelease().MaxClusterVersion, Identity: identity.String(),
+	}}
+	w.createIndexes()
 	for number := range 1300 {
 		w.putRow(fmt.Sprint("sample/", number%50), formatDocument(number))
 	}
@@ -259,19 +299,29 @@ func TestWriteArchive(t *testing.T) {
 
 	startNodes(n)
 	n.waitForMetric("quorate_ready", 1)
-	createBackup := func(name string, options *backup.CreateOptions) {
-		_, err := backup.Create(t.Context(), n.connectClient().RunAdminOperation, filepath.Join(directory, name), options)
-		require.NoError(t, err)
+	recipients := map[string][]age.Recipient{directory: nil, filepath.Join(directory, "encrypted"): {identity.Recipient()}}
+	createBackup := func(name, baseName string) {
+		for parent := range recipients {
+			options := &backup.CreateOptions{Recipients: recipients[parent]}
+			if baseName != "" {
+				options.Base = filepath.Join(parent, baseName)
+			}
+			_, err := backup.Create(t.Context(), n.connectClient().RunAdminOperation, filepath.Join(parent, name), options)
+			require.NoError(t, err)
+		}
 	}
-	createBackup("base", nil)
+	createBackup("base", "")
 	n.requireSuccess("ADMIN", api.AdminScopeCreate, `{"name": "archived", "text": "ALL CLUSTER"}`)
 	w.putRow("overwritten", "only in the archived log")
 	w.EarlierRows = maps.Clone(w.Rows)
 	w.EarlierPosition = w.Rows["overwritten"].Version
 	w.writeEveryKind("unflushed")
-	createBackup("backup", nil)
-	createBackup("increment", &backup.CreateOptions{Base: filepath.Join(directory, "base")})
-	require.NoError(t, os.CopyFS(filepath.Join(directory, "archive"), os.DirFS(n.archiveLog())))
+	w.saveCursors()
+	createBackup("backup", "")
+	createBackup("increment", "base")
+	for parent := range recipients {
+		require.NoError(t, os.CopyFS(filepath.Join(parent, "archive"), os.DirFS(n.archiveLog(recipients[parent]...))))
+	}
 	stopNodes(n)
 	// The earlier store leaves the later writes in the log alone, as a crash before a flush does.
 	require.NoError(t, errors.Join(os.RemoveAll(storePath), os.Rename(flushedStore, storePath)))
