@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,20 @@ func TestStoppedLeaderAbortsWritesThatMetNoStep(t *testing.T) {
 	}
 	f.injectFault("start", leader, stopped.Name)
 	f.checkHistory()
+}
+
+// The checker tests that an error is final only for the records that the workload has marked.
+func TestHistoryMarksRefusalsAsFinal(t *testing.T) {
+	f := startFixture(t, devcluster.Options{Groups: "a=1,b=1,c=1"}, "all", "strict")
+	replica := f.findNodeInOtherGroup(f.waitUntilHealthy())
+	f.injectFault("kill", replica)
+	f.waitUntil("the leader refuses the scope all", func() bool {
+		_, err := f.putKey(f.Admin, "bookings", "probe", "all")
+		return errors.Is(err, client.ErrRefused)
+	})
+	f.waitForReceipts() // The connections with the scope all send as many writes meanwhile.
+	f.injectFault("start", replica)
+	require.Positive(t, f.checkHistory().Counts["final error"])
 }
 
 // The leader dies as soon as a majority holds the writes, which is usually before it has suspended them.
