@@ -1,5 +1,6 @@
-# The part of run-separate.sh for UPGRADE_BINARY, a test build (docs/internals/formats.md). During the load, one machine at a time
-# moves to it, then back to SERVER_BINARY, then forward again, and the last one finalizes into NAME.upgrade.json.
+# The part of run-separate.sh for UPGRADE_BINARY, the next release or a test build (docs/internals/formats.md). During the load, one machine
+# at a time moves to it, then back to SERVER_BINARY, then forward again, and the last one finalizes into NAME.upgrade.json.
+# As docs/operations/maintenance.md requires, the routers move forward after the nodes, and back before them.
 # The witness's machine meanwhile checks a recorded workload into NAME.history.json, with the quorate-verify in PATH and CHECKER_OPTIONS.
 # A machine fails if the upgrade outlasts the load, so DURATION_SECONDS must allow about 10 s for each machine.
 
@@ -40,6 +41,7 @@ restart_server() {
 roll_releases() {
   [[ -n ${UPGRADE_BINARY:-} ]] || return 0
   local binaries=("$UPGRADE_BINARY" "$server_binary" "$UPGRADE_BINARY") round
+  local restart_indexes=("$MACHINE_INDEX" $((MACHINE_COUNT - 1 - MACHINE_INDEX)) "$MACHINE_INDEX")
   sleep_until "$start_time"
   if ((MACHINE_INDEX == witness_index)); then
     quorate-verify fault-suite --external --intact-disks --json --rate 1000 --duration "${duration}s" ${CHECKER_OPTIONS:-} \
@@ -48,7 +50,7 @@ roll_releases() {
   fi
   sleep_until $((start_time + upgrade_delay_seconds))
   for round in "${!binaries[@]}"; do
-    wait_for_restart_count $((round * MACHINE_COUNT + MACHINE_INDEX))
+    wait_for_restart_count $((round * MACHINE_COUNT + restart_indexes[round]))
     server_binary=${binaries[round]}
     restart_server
     quorate add events "restarts:$name" 1 >/dev/null
