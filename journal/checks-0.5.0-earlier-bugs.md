@@ -24,12 +24,20 @@ The cases of F34, F38 and F52 pass on 0.4.0, but got `UNKNOWN` for `ASYNC` write
 | F91, the leader's own clients | Shows the bug | As for F17 | Stalls the leader's log instead of isolating it | All five lost writes are listed. 0.4.0 lists none |
 | F92, `declare-lost` | Shows the bug | The scope saves no time, so it gets [no table grant](bugs/f308-grant-without-a-gain.md), and no fence arises | Sets `grant_threshold` to 0 | The write still commits below its floor, and `declare-lost` and `LOSSES` name it. Without a grant the successor aborts it, and `declare-lost` has nothing to do |
 
-Nine more setups fail at fe894022. **They have no adapted cases yet,** so they show nothing about their bugs. The causes come from their logs and scripts.
+Nine more setups fail from fe894022 on. Six used `trust_clocks` to get receipts from an isolated leader, which [the two-clock lease](two-clock-lease.md) rules out. Three waited for a blob file.
+Each adapted case ran once at cfadacc7, and once at e33ed9af with the fault `stall-log` added to its `dev` command (1c2fe0cb). **All nine pass now, and all nine show their bug at e33ed9af.**
 
-| Bug | Why the setup now fails |
-|---|---|
-| F11, three cases; F12; F18; F48 with a flood | They use `trust_clocks` to get receipts from an isolated leader. With [the two-clock lease](two-clock-lease.md) that needs another member's answer |
-| F1, two cases; F60 | They wait for a flush of the old layout. [The value log's check](checks-0.5.0-value-log.md) aimed the same faults at its files |
+| Bug | The adapted case | At cfadacc7 | At e33ed9af |
+|---|---|---|---|
+| F11, three cases | Stalls the leader's log. A loss record now passes only if it covers and lists all five writes | 24 of 24 trials pass. In 17 the node rejected no directory, so the record came from the router's report | Five writes are missing, and `LOSSES` is empty |
+| F12 | Its proxy blocks only the leader's log. The error must name the fence | `REFUSED`, and the merge keeps the write | The router's write replaces it |
+| F18 | Disks of 2 s keep the leader from learning that the damaged record is replicated. Then its log is stalled | All five later writes are merged | They stay in `rejected-*` |
+| F48 with a flood | Stalls the leader's log | All five lost writes are listed | None is |
+| F1, two cases | Damages a file of the value log. Most trials must end in a repair, which proves that the byte was read | 30 repairs in 30 trials, and no wrong answer | A null, and a replaced row |
+| F60 | Damages a table while a drain writes the value log. Exactly one repair must follow | One repair | Two repairs |
+
+The cases of F1 and F60 also pass on blob files, in a cluster that 0.4.0 created and whose upgrade is not finalized. Each of these bugs still has the tests that its file names,
+and those of F1 and F60 run with both formats of the store. So no test was added.
 
 ## Cases that did not pass on 0.4.0 either
 

@@ -38,7 +38,7 @@ It found no lost write, wrong answer or leak.
 ## Remaining weaknesses
 
 - **Without the owner's check in `savePartitions`, the feed's tests of groups and partitions still pass,** and it has no mutation. Only the third experiment fails then.
-- **No test asserts that the fault suite sets `FinalError`.** If the status lost its cluster version, that check would end silently.
+- **No test asserted that the fault suite sets `FinalError`.** If the status lost its cluster version, that check would have ended silently. `TestHistoryMarksRefusalsAsFinal` now does.
 - **A range that waits for a permit keeps its read worker.** The leader's prefetch uses the same 64 workers, so a flood of large ranges can delay writes that must read a row. A waiter also delays the drains that wait for reads in progress.
   This needs a budget below 3 GiB. It comes from reading the code, and the delay was not measured.
 - **`hold.isRepeated` is now also true for a first hold that includes a gap.** Two stalls of 300 ms, 2 s apart, gave a hold of 2.8 s with a `repeatCount` of 0. `GetHold` reports such a hold, and a next leader inherits it as a repeated one, which a further fault renews for 13 s.
