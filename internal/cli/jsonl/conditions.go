@@ -48,9 +48,11 @@ func (b *batch) writeRows(ctx context.Context, rows []row, lastLine int) (writte
 	}
 }
 
+// isFailedCondition is false for the conflicts of an index, which no read of the keys can resolve.
 func isFailedCondition(err error) bool {
+	reasons := []string{api.ConflictExists.String(), api.ConflictAbsent.String(), api.ConflictVersion.String()}
 	failure, isFailure := errors.AsType[*client.Error](err)
-	return isFailure && failure.Code == client.ErrConflict && failure.Reason != api.ConflictDuplicate.String()
+	return isFailure && failure.Code == client.ErrConflict && slices.Contains(reasons, failure.Reason)
 }
 
 // readVersions sets the version of each key's first row. With IfAbsent, it keeps only those of absent keys.

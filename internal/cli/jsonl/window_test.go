@@ -261,3 +261,22 @@ func TestRowThatKeepsChangingIsRetriedAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestConflictOfAnIndexIsBisectedWithoutARepetition(t *testing.T) {
+	for _, reason := range []api.ConflictReason{api.ConflictInvalidResult, api.ConflictDuplicate} {
+		for _, ifAbsent := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				destination := newModelDestination(0)
+				destination.getFailure = func(number int) error {
+					if number >= 100 {
+						return nil // A repetition would otherwise not end.
+					}
+					return &client.Error{Code: client.ErrConflict, Operation: 1, Reason: reason.String()}
+				}
+				_, err := destination.runImport(t, formatDistinctLines(8), jsonl.ImportOptions{IfAbsent: ifAbsent})
+				require.ErrorContains(t, err, "lines 1 to 1: CONFLICT", "reason=%v ifAbsent=%t", reason, ifAbsent)
+				require.Equal(t, 4, destination.commitCount, "expected transactions of 8, 4, 2 and 1 rows")
+			})
+		}
+	}
+}
