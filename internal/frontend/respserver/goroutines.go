@@ -4,11 +4,6 @@ import (
 	"sync/atomic"
 )
 
-// maxSerialCount is the number of connections that one goroutine reads or flushes without starting another, in about 1 ms. A
-// second thread costs a wakeup and starts with cold caches. So one thread does the work for as long as it keeps up, and only
-// the longer rounds of a higher load are spread over the cores. See journal/router-threads.md.
-const maxSerialCount = 64
-
 // goroutinePool runs the poller's workers and the flushes. A new goroutine for each would grow its stack each time,
 // which is 2% of a router's CPU time. See journal/router-cpu.md.
 type goroutinePool struct {

@@ -18,7 +18,11 @@ const (
 	maxPolledReadBytes, polledReadInterval = 16 << 10, 10 * time.Millisecond
 	// pollerReentryReads keeps a connection with mixed reads from entering and leaving each time.
 	pollerReentryReads = 8
-	// workerShare is the number of connections that one goroutine reads in a round of more than maxSerialCount.
+	// maxSerialReadCount is the number of connections that one goroutine reads without starting another, in about 1 ms. A
+	// second thread costs a wakeup and starts with cold caches, and does not lower the latency of such a round. See
+	// journal/router-threads.md.
+	maxSerialReadCount = 64
+	// workerShare is the number of connections that one goroutine reads in a round of more than maxSerialReadCount.
 	workerShare = 32
 	// roundShare is the number of connections of one service.TrafficClass in a round, for each core.
 	roundShare = 128
@@ -225,7 +229,7 @@ func (p *poller) startRound() []*connection {
 // startWorkers returns the caller's share of readable.
 func (p *poller) startWorkers(readable []*connection) []*connection {
 	p.workerCount.Store(1)
-	if len(readable) <= maxSerialCount {
+	if len(readable) <= maxSerialReadCount {
 		return readable
 	}
 	for ; len(readable) > workerShare; readable = readable[workerShare:] {
