@@ -1064,4 +1064,4 @@ Medians of one request at a time †, by `quorate bench interfaces` on three nod
 ## A killed replica's late restore
 
 Five of the ten kills above had under 97% strict receipts outside the fault. Two more kills at fe894022, on one cluster with 16 and 10% steal, had 100%. Their last degraded receipts came 2.6 and 3.9 s after the replica's restart,
-and `run-faults.sh` counts only 4 s after it as part of the fault. So a restart and catch-up that take slightly longer would explain those five. That is likely, and not shown.
+and `run-faults.sh` counts only 4 s after it as part of the fault. So a restart and catch-up that take slightly longer would explain those five. [F750](bugs/f750-restart-loads-ids-on-one-core.md) has the cause.

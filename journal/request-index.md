@@ -22,4 +22,5 @@ filled once, names a run of about 200 records instead of one, and is dropped who
 - The lookup costs the leader's prefetch workers 1.4 µs more. The insert, which all nine nodes pay, costs 0.12 µs less.
 - Not built: one ring table whose expired slots are reused. It would read two lines a lookup, but it has to be sized for the peak rate in advance.
 
-The records themselves are on disk, about 30 bytes each. A restart reads them all to rebuild the index, on one core.
+The records themselves are on disk, about 30 bytes each. A restart reads them all to rebuild the index, at about 0.3 s for a million on one core.
+It loads up to 17 segments in parallel, each into its own filter. A segment has at least 1 million log indexes ([F750](bugs/f750-restart-loads-ids-on-one-core.md)).

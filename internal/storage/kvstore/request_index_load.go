@@ -11,6 +11,10 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
+// minLoadSegmentLength is the number of log indexes whose IDs one core loads in about 0.3 s, during which the node is down.
+// Shorter segments would leave more filters for each lookup to search. See journal/request-index.md.
+const minLoadSegmentLength = 1_000_000
+
 // loadRequestIndex builds one filter from each segment of the stored blocks, all at the same time. A segment covers at
 // least minSegmentLength log indexes, so a simulated store has one, and starts no goroutine.
 func loadRequestIndex(source reader, policy *retentionPolicy, minSegmentLength uint64) (*requestIndex, error) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
 func TestSegmentedLoadFindsAndExpiresEveryRequest(t *testing.T) {
@@ -30,4 +32,22 @@ func TestSegmentedLoadFindsAndExpiresEveryRequest(t *testing.T) {
 	firstIndex, endIndex := loaded.expire(f.retention.recordMillis + 100*800)
 	require.EqualValues(t, 11, firstIndex)
 	require.InDelta(t, 700, endIndex, 100)
+}
+
+// F750: one goroutine loaded the first 6 million log indexes.
+func TestOpenLoadsTwoMillionIndexesInSeveralSegments(t *testing.T) {
+	const frameCount, frameLength = 201, 10_000
+	f := newPebbleFixture(t)
+	entries := slices.Repeat([]*logentry.Entry{{Kind: logentry.KindNoop}}, frameLength)
+	for number := range frameCount {
+		entries[0] = newWriteEntry(newPut(1, "key", "value"))
+		entries[0].ID = newRequestID(number)
+		require.NoError(t, applyEntries(f.Store, 1, entries...))
+	}
+	require.NoError(t, f.Close())
+	f.openStore()
+	require.Greater(t, len(*f.requests.filters.Load()), 1)
+	for number := range frameCount {
+		require.NotEmpty(t, f.requests.findCandidates(newRequestID(number)), "request %d", number)
+	}
 }

@@ -132,7 +132,7 @@ func (s *Store) load() (err error) {
 	if err := s.database.get(catalogKey, s.applier.catalog.decode); err != nil {
 		return err
 	}
-	if s.requests, err = loadRequestIndex(s.database, &s.retention, largeFilterCapacity); err != nil {
+	if s.requests, err = loadRequestIndex(s.database, &s.retention, minLoadSegmentLength); err != nil {
 		return err
 	}
 	s.loadRetention()
