@@ -69,6 +69,20 @@ I expected a cost with few processors, because one that blocks in a system call 
 
 An idle replica took 8.1 to 10.3% of a core before, and 4.8 to 7.6% after, in two pairs of runs on a busy machine.
 
+**With a slow disk the cost exists, below four processors.** The fault `slow-disk` sleeps in Go and holds no processor, so no test had shown it. A temporary build made it block in a system call, as a sync does.
+Three nodes on five shared cores took 1,000 writes/s under `majority` for 4 s. The runs alternated. Times are in ms, without the setting and then with it.
+
+| `GOMAXPROCS` | Every write to a disk takes 2 ms: p50 | p99 | Those of the leader take 500 ms: p99 | Its longest write gap |
+|---|---|---|---|---|
+| 1, four runs | 5.4, 20.2, 4.4, 4.5; **11.5, 21.8, 22.0, 21.5** | 22, 51, 17, 21; 37, 56, 57, 57 | 47, 60, 24, 29; 32, 29, 87, 54 | 43; 48 |
+| 2, four runs | 4.2 to 4.4; 4.4 to 4.9 | 7.7, 8.8, 9.2, 6.9; **11.1, 13.1, 11.6, 11.9** | 3.7, 8.1, 8.8, 9.1; **16, 13, 16, 12** | 22; 21 |
+| 4, three runs | 4.2 to 4.4; 4.2 to 4.7 | 7.1, 7.4, 7.0; 6.7, 8.0, 6.9 | 4.9, 2.3, 6.7; 2.1, 6.7, 6.6 | 10; 8 |
+
+No request failed in any run. A further set in which the store's reads blocked too had the same pattern with two and four processors. A blocked processor is taken over within 20 ms, which is far below a lease,
+and any busy Go process behaves that way without the setting.
+
+The gain is above the noise. In alternated runs of the main job with under 4% steal, all servers took 133 and 141 µs a write with the setting, and 143, 146 and 149 without. So it stays, and the deployment guide omits it below four cores.
+
 ### Prefetches
 
 The store overlapped its cache misses with loops of ordinary loads. Those stay in the processor's reorder buffer until they complete, so only a few keys were in flight. With the prefetch instruction,
