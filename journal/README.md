@@ -62,7 +62,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Data plane structure](data-plane-structure.md) | One state machine without I/O |
 | **Monitor** | |
 | [Degrade policy](degrade-policy.md) | Policies compared on recorded traces; why a stall and a failure cannot both be handled best |
-| [Scope holds](scope-holds.md) | One kind of hold instead of four; why it belongs to a replica, and noisy machines get none |
+| [Scope holds](scope-holds.md) | Three designs against flapping; why the limit belongs to the scope, short stalls are only skipped, and transitions have two counts |
 | [Replica faults](replica-faults.md) | The worst second under each of six faults, and its limit |
 | [Advice on a timeout](scope-advice.md) | Replaying the monitor under 52 timeouts; why nothing can be interpolated |
 | [History](history.md) | Samples and events that outlast leaders, without a quorum |

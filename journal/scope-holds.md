@@ -1,6 +1,6 @@
 # When to hold a scope degraded
 
-The first design had one hold for each step. [The second](#the-second-design-a-hold-for-each-replica), which is in use, returns it to the replicas.
+The first design had one hold for each step. [The second](#the-second-design-a-hold-for-each-replica) returned it to the replicas. [The third](#the-third-design-a-limit-for-the-scope), which is in use, limits the scope and leaves short stalls to skips.
 
 ## Problem
 
@@ -90,12 +90,12 @@ Such a count would also have taken every strict receipt from the second row of t
 ## The second design: a hold for each replica
 
 **The price was too high.** Stalls every 10 s left 21% of the receipts strict ([F584](bugs/f584-rare-stalls-hold-a-scope.md)), and the main job on separate machines 3%, where timeouts alone left 39% ([F655](bugs/f655-busy-replica-holds-a-scope.md)).
-A user reads receipts, and a transition costs that user nothing but 20 ms of timeouts. So where the targets conflict, the strict receipts now win. [The guide](../docs/guide/scopes.md#the-monitor) states the rule.
+A user reads receipts, and a transition costs that user nothing but 20 ms of timeouts. So where the targets conflict, the strict receipts now win.
 
 Each cell has the strict receipts in percent, and the most transitions in a minute. Synthetic traces have nine nodes and last 20 minutes. Their stalls take 150 to 300 ms and come at exponential intervals, unless a row says otherwise.
 The parameters were chosen on these traces, so this is no independent evaluation. "Four holds" is the rule of 0.4.0.
 
-| Trace | Timeouts alone | Four holds | One hold for the step | **In use** |
+| Trace | Timeouts alone | Four holds | One hold for the step | **A hold for each replica** |
 |---|---|---|---|---|
 | Recorded: separate machines, one late for up to 46% of the time; 20 s, repeated | 65.9; 19 | | 38.5; 19 | 65.8; 19 |
 | Recorded: the same, one late for up to 90% in episodes; 18 s, repeated | 45.1; 25 | | 7.0; 7 | 42.8; 25 |
@@ -170,3 +170,87 @@ These limits were looser than the earlier ones. [A later check](checks-0.5.0-mon
 | The advice for a stall of 500 ms | The same tolerance | Its replica is now 1 ms slower than the others. It tied with the majority at random, in 8 frames of one run and 3 of the next |
 | Two distant stalls of 400 ms | 1 s of hold each, unlike in 0.4.0 | Unchanged. That hold joins the first stalls of packet loss |
 | A pause after three faults | 30 s after the restore, not 20 s as in 0.4.0 | Unchanged. The last of the options above |
+
+## The third design: a limit for the scope
+
+The second design had three regressions against 0.4.0: [F730](bugs/f730-stalls-exceed-four-transitions.md), [F731](bugs/f731-frequent-stalls-hold-a-scope.md) and [F732](bugs/f732-third-hold-is-too-long.md). [The guide](../docs/guide/scopes.md#the-monitor) states the rule that replaced it.
+
+**There are two counts, and only one can be limited for free.** A stall of 0.2 s degrades its writes under every policy. The count from the receipts, which all tables above use, can therefore fall only if strict receipts are withheld.
+The scope's count, of its events, can be limited by construction. So a short stall is now only skipped, a fault is a transition of the scope, and no restore may be the fifth in a minute.
+That changed what is listed: a skip is an event after 0.35 s, or after 1 s on noisy machines, instead of after 0.25 s. The count from the receipts is unchanged, and so are the tests' limits on it.
+
+**Both earlier designs misjudged the rate of stalls.** Their leaky buckets forgot the time without stalls, so two or three stalls that came close together by chance were a fault, at any mean rate. The budget now saves up to 10 s of its percentage.
+A series starts without savings, so the second or third stall of real packet loss still earns a hold.
+
+Each cell has the strict receipts in percent, and the most transitions in a minute: first in the receipts, then of the scope. Synthetic rows have five nodes, and three seeds of 10 minutes: the mean share and the highest counts.
+Their stalls come at exponential intervals unless a row says "exactly". The first five rows are repeated to 90 s. The parameters were chosen on these traces, except the two that are marked and the last five.
+
+| Trace | Timeouts alone | 0.4.0 | Second design | **In use** |
+|---|---|---|---|---|
+| Recorded: one machine | 98.3; 8 | 98.3; 8; 0 | 98.3; 8; 0 | 98.3; 8; 0 |
+| Recorded: separate machines | 99.1; 0 | 99.1; 0; 0 | 99.1; 0; 0 | 99.1; 0; 0 |
+| Recorded: a busy replica | 65.9; 19 | 29.5; 13; 5 | 65.8; 19; 0 | 65.8; 19; 0 |
+| Recorded: noisy machines | 45.1; 25 | 7.0; 7; 3 | 42.8; 25; 14 | 43.9; 25; 2 |
+| Recorded: 1% loss on all nodes | 36.8; 50 | 15.9; 15; 31 | 5.3; 3; 1 | **5.3**; 3; 1 |
+| Recorded afterwards: 1% loss on one replica, 60 s | 95.3; 16 | 37.6; 7; 3 | 90.8; 17; 3 | 94.9; 18; 0 |
+| Recorded afterwards: the same | 89.4; 30 | 20.2; 5; 1 | 17.5; 3; 3 | **17.5**; 3; 3 |
+| A random node stalls for 150 to 300 ms every 30 s | 99.3; 12 | 97.9; 12; 8 | 99.1; 12; 8 | 99.2; 12; 2 |
+| Every 10 s | 98.0; 22 | 96.5; 22; 8 | 96.8; 22; 10 | 97.7; 22; 2 |
+| Every 5 s | 96.0; 34 | 94.3; 30; 8 | 83.0; 30; 12 | 95.2; 38; 2 |
+| Every 3 s | 93.3; 48 | 92.0; 49; 8 | 39.5; 31; 13 | 88.7; 49; 5 |
+| Every 2 s | 90.2; 66 | 89.3; 64; 10 | 13.6; 29; 12 | 80.3; 60; 5 |
+| Exactly every 2 s (F731) | 89.9; 61 | 88.2; 61; 2 | 12.7; 42; 14 | 88.8; 61; 0 |
+| Every second | 81.7; 84 | 80.0; 84; 8 | 1.2; 7; 7 | 0.6; 7; 3 |
+| Every 0.5 s | 66.6; 96 | 62.2; 96; 18 | 0.4; 3; 3 | 0.4; 3; 3 |
+| One replica stalls for 200 to 250 ms every 7 s (F730) | 97.0; 30 | 28.1; 10; 4 | 59.4; 21; 7 | 94.3; 28; 4 |
+| Every 4 s | 94.9; 40 | 8.3; 8; 4 | 25.4; 21; 6 | **55.2; 32**; 5 |
+| Every 2 s | 90.4; 64 | 1.0; 5; 2 | 2.9; 7; 5 | 2.6; 9; 3 |
+| Every second | 82.4; 90 | 0.6; 5; 1 | 0.6; 5; 3 | 0.6; 5; 3 |
+| One replica, 300 ms exactly every 2 s | 86.0; 61 | 0.6; 3; 3 | 0.6; 3; 3 | 0.6; 3; 1 |
+| A random node, 150 to 600 ms every 20 s | 98.3; 18 | 96.8; 18; 15 | 95.0; 18; 16 | **82.7**; 13; 5 |
+| Four replicas in turn, 450 ms exactly every 10 s (F730) | 95.7; 13 | 95.5; 13; 13 | 95.5; 13; 13 | **1.9**; 3; 3 |
+| Four replicas in turn, 2 s exactly every 15 s | 86.8; 9 | 80.1; 9; 9 | 80.1; 9; 9 | **4.3**; 5; 5 |
+| Square wave | 49.6; 17 | 1.0; 3; 3 | 1.0; 3; 3 | 1.0; 3; 3 |
+| Log-normal stalls | 99.8; 4 | 99.7; 4; 2 | 99.7; 4; 2 | 99.7; 4; 0 |
+| Pareto outages | 97.0; 10 | 83.0; 9; 5 | 96.2; 10; 6 | 96.2; 10; 4 |
+| Random walk | 36.9; 13 | 24.2; 6; 9 | 24.0; 11; 9 | 23.1; 8; 5 |
+| Sawtooth | 21.2; 23 | 0.7; 3; 3 | 0.7; 3; 3 | 0.7; 3; 3 |
+| Two replicas at random | 71.0; 22 | 1.3; 5; 5 | 1.2; 5; 5 | 0.9; 3; 3 |
+
+**The bold cells are the price.** Faults of different replicas, more than twice a minute, now keep a scope degraded, which is what a limit for the scope means. The zone with the worst of both has moved to one replica that stalls for about 5% of the time.
+An update of six scopes takes 2.4 to 2.8 µs, against 1.9 to 2.3, in two alternated runs.
+
+### Real processes
+
+Nine nodes on three saturated cores took 1,500 writes/s, with a new cluster for each run. The strict share includes about 4 s without the fault. No run had an error.
+
+| Fault | Steal, % | Strict receipts, % | Transitions in the receipts | Of the scope |
+|---|---|---|---|---|
+| 1% loss on all nodes for 60 s | 2 | 9 | 1 | 1 |
+| 1% loss on one replica for 60 s, three runs | 0; 0; 4 | 95; 58; 20 | 18; 14; 3 | 0; 4; 3 |
+| Two pauses of 150 ms, 3 s apart | 0 | 528 degraded receipts, or 0.35 s | 4 | 0 |
+| A pause, and a kill, of 4 s | 1; 1 | Degraded for 5.3 and 5.5 s | 2; 2 | 2; 2 |
+
+The proxy's loss on one replica costs 5 to 11% of the receipts under timeouts alone, so it lies on both sides of the replica's 6%.
+Those cores could not show a worst window of 25 ms. Three nodes at 3,000 writes/s had 79 and 32 ms in a pause and a kill, where 0.4.0 had 63 and 16, in single runs. The code that skips a failed replica is unchanged, and so are its replays.
+
+### What each part gains
+
+| Part | Without it | With it |
+|---|---|---|
+| Savings of 10 s | 9.7% with random stalls every 2 s, and 63.3% with one replica's every 7 s | 80.2% and 96.4%. 5 s gave 60.5% in the first, and 15 s the same as 10 |
+| Half of the percentages during a hold | 41 transitions in the receipts with a stall every second | 7, and it costs 4.6 points with one every 2 s. No savings during a hold gave 22 |
+| A series ends after 30 s, not 15 s | 85.8% with one replica's stalls every 7 s | 96.4% |
+
+Those figures are from intermediate versions.
+
+### Options that lost
+
+| Option | Result |
+|---|---|
+| No hold for short stalls at all | Not built. By the first column, it keeps every strict receipt, and leaves 50 transitions a minute in the receipts under packet loss, and 61 with one replica's stall every 2 s. That only renames F313 and F71 |
+| Each restore waits for a minute after the previous degrade | Not built. It never exceeds four, but any two faults then cost up to a minute |
+| 10% for a replica and 20% for all | 5 transitions under the recorded loss, and 72 with a stall every second |
+| 7 or 8% for a replica | 82 to 92% with its stalls every 4 s, but 5 transitions with 150 ms in every 1.2 s, where 0.4.0 has at most 4 |
+| A first hold of 3 s for all series of stalls | I expected it to remove the first 7 transitions of a stall every second. That version, in which a long stall also emptied its replica's budget, had 9 |
+| 13 s only within 13 s of the previous fault, not of the end of its hold | 32% instead of 4% with four replicas in turn every 15 s, but 5 events a minute under phases of packet loss, where the test allows 4 |

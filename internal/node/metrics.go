@@ -266,7 +266,7 @@ func (w sampleWriter) writeLeaderStatus(status *api.LeaderStatus) {
 			scope.Name)
 		w.writeFlag("quorate_scope_timeout_below_round_trip", "1 if a step expires before the network can meet its rule.",
 			len(scope.ShortTimeouts) > 0, "scope", scope.Name)
-		w.writeCounter("quorate_scope_transitions_total", "Degrades and restores in this epoch.",
+		w.writeCounter("quorate_scope_transitions_total", "Degrades and restores in this epoch, without skips of short stalls.",
 			float64(scope.TransitionCount), "scope", scope.Name)
 		for _, commits := range scope.Commits {
 			w.writeCounter("quorate_commits_total", "Receipts in this epoch.", float64(commits.Count), "scope", scope.Name,

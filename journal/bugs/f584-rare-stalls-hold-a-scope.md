@@ -8,6 +8,6 @@
 **Cause.** The allowance of 0.2 s refills in 10 s, so a stall above that is a fault. The third fault holds the step for 30 s, and later ones renew the hold.
 
 **Fix.** Each replica has its own allowance of 0.35 s plus 5% of the time, and its own hold. [The second design](../scope-holds.md#the-second-design-a-hold-for-each-replica) has the measurements.
-The former test also had a stall every 2 s. That case remains as [F731](f731-frequent-stalls-hold-a-scope.md).
+The former test also had a stall every 2 s. That case was [F731](f731-frequent-stalls-hold-a-scope.md).
 
 **Tests.** `TestLongStallsOfDifferentReplicasCauseNoHold` and `TestStallsAtRandomTimesCostUnderTwoPoints` (`internal/engine/monitor`).

@@ -217,25 +217,17 @@ func TestCommonStallsCauseNoHoldOfADistantReplica(t *testing.T) {
 	assert.Equal(t, 1, tr.state.Step)
 }
 
-// measurePauseAfterFaults returns the degraded time in the second of a 40 ms pause, which comes quietTime after the
-// last of three faults of 3 s.
-func measurePauseAfterFaults(t *testing.T, quietTime time.Duration) time.Duration {
-	t.Helper()
+// See journal/bugs/f732-third-hold-is-too-long.md.
+func TestHoldDecaysAfterFault(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
-	for _, interval := range []time.Duration{20 * time.Second, 20 * time.Second, quietTime} {
+	for range 3 {
 		tr.advanceTime(3*time.Second, setFaultyLatency(50*ms))
-		tr.advanceTime(interval, setFaultyLatency(0))
+		tr.advanceTime(20*time.Second, setFaultyLatency(0))
 	}
 	tr.degradedTime = 0
 	tr.advanceTime(time.Second, tr.pauseNodes(1<<faultyNode, 40*ms))
-	return tr.degradedTime
-}
-
-// The third fault is recorded faultThreshold after its start at the latest. See also F732 in known_bugs_test.go.
-func TestThirdHoldEndsOneFlapIntervalAfterItsStart(t *testing.T) {
-	degradedTime := measurePauseAfterFaults(t, flapInterval-2*time.Second)
-	assert.Positive(t, degradedTime)
-	assert.Less(t, degradedTime, 40*ms)
+	assert.Positive(t, tr.degradedTime)
+	assert.Less(t, tr.degradedTime, 40*ms)
 }
 
 func TestPoliciesTradeTimeoutsForTransitions(t *testing.T) {

@@ -44,6 +44,7 @@ type ScopeState struct {
 	skippedTime time.Duration
 	isRevised   bool
 	drain       Drain
+	limit       transitionLimit
 
 	name       string
 	definition *scope.Scope
@@ -57,8 +58,8 @@ type ScopeState struct {
 }
 
 type stepState struct {
-	// skipped holds the replicas that the step does not wait for. held is those of them that are skipped even while they
-	// are in time: for a hold, or for a rising latency.
+	// skipped holds the replicas that the step does not wait for. held is those of them that have a fault, a hold or a
+	// rising latency.
 	skipped, held api.NodeSet
 	// skippedAt holds the time at which each replica last entered skipped.
 	skippedAt [api.MaxMembers]host.Time
@@ -68,6 +69,9 @@ type stepState struct {
 	stalls   stallHistory
 	// sharedBudget counts the time in which the step waits for a stalled replica that has no fault of its own.
 	sharedBudget stallBudget
+	// stalledAt is when a replica last stalled.
+	stalledAt host.Time
+	holds     holds
 	// fallbackTimelyAt is when a later step was last expected to be met within this one's timeout.
 	fallbackTimelyAt host.Time
 }
@@ -79,6 +83,10 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 	for i := first - 1; i >= 0; i-- {
 		step, definition := &state.steps[i], &state.definition.Steps[i]
 		nodes := definition.Rule.GetNodes()
+		if i < state.OperatorStep {
+			// A fault during an operator's degrade causes no transition, so the next one is no repetition.
+			step.holds.faultAt = 0
+		}
 		if m.options.Policy == PolicyPredictive {
 			m.updateSkipped(now, elapsed, step, definition, fallbackWait)
 		}
@@ -117,7 +125,7 @@ func (m *Monitor) updateSkipped(
 	isFallbackUsuallyTimely := now-step.fallbackTimelyAt < maxGrace
 	previous := step.skipped
 	step.skipped = nodes & m.replicas.GetSuspects()
-	var stalled, faulty api.NodeSet
+	var stalled api.NodeSet
 	for node := range nodes.All() {
 		record, wait := &step.replicas[node], m.waits.get(node)
 		wasHeld := step.held.Contains(node)
@@ -127,9 +135,6 @@ func (m *Monitor) updateSkipped(
 			// A replica that still confirms has not failed, and a queue of a few milliseconds drains by itself.
 			excess := max(m.replicas.GetConfirmGap(now, node), now-record.lateSince) - timeout
 			record.peakExcess = max(record.peakExcess, excess)
-			if record.accumulated == faultThreshold {
-				faulty = faulty.With(node)
-			}
 			// If the later steps time out as well, the step has no strict receipts between the stalls, and cannot flap.
 			if min(now-record.lateSince, wait-timeout) > minStallExcess && !isStarting && isFallbackUsuallyTimely {
 				stalled = stalled.With(node)
@@ -152,57 +157,25 @@ func (m *Monitor) updateSkipped(
 			record.recordRise(now)
 		}
 	}
-	step.held = step.updateHolds(now, elapsed, definition, stalled, faulty)
+	step.held = step.updateHolds(now, elapsed, definition, stalled)
 	step.skipped |= step.held
 	for node := range (step.skipped &^ previous).All() {
 		step.skippedAt[node] = now
 	}
 }
 
-// updateHolds returns the held replicas. Those in faulty have a fault, and so do those in stalled that exceed a limit.
-func (s *stepState) updateHolds(
-	now host.Time, elapsed time.Duration, definition *scope.Step, stalled, faulty api.NodeSet,
-) (held api.NodeSet) {
-	nodes, minStall := definition.Rule.GetNodes(), definition.Timeout+minStallExcess
-	var totalNoise time.Duration
-	var overAllowance api.NodeSet
-	for node := range nodes.All() {
-		record := &s.replicas[node]
-		if record.budget.update(replicaLimit, elapsed, minStall, stalled.Contains(node)) {
-			overAllowance = overAllowance.With(node)
-		}
-		record.reduceNoise(elapsed)
-		totalNoise += record.noise
-	}
-	// A failed replica would exhaust the shared allowance, and make each stall of another replica a fault.
-	stalled &^= faulty | overAllowance
-	if s.sharedBudget.update(sharedLimit, elapsed, minStall, !definition.Rule.IsMetBy(nodes&^stalled)) {
-		faulty |= stalled
-	}
-	for node := range nodes.All() {
-		record, isFaulty := &s.replicas[node], (faulty | overAllowance).Contains(node)
-		isQuiet := totalNoise-record.noise <= noiseMemory*maxNoisePercent/100
-		if isFaulty && isQuiet {
-			record.hold.recordFault(now, record.getMinHold(!faulty.Contains(node)), !definition.Rule.IsMetBy(nodes&^s.held))
-		}
-		if isFaulty || record.hold.isActive(now) || (record.isRising(now) && isQuiet) {
-			held = held.With(node)
-		}
-	}
-	return held
-}
-
-// updateCause prefers a replica's lasting fault to a hold, and that to a brief skip. It keeps
-// the cause if it can, so that stalls that move between the replicas are not an event each.
+// updateCause prefers a replica's lasting lateness to a hold, and that to a brief skip. It keeps the cause if it can, also
+// between that replica's holds, so that stalls that move between the replicas are not an event each.
 func (m *Monitor) updateCause(now host.Time, step *stepState) {
-	var faulty api.NodeSet
+	var lasting api.NodeSet
 	for node := range step.skipped.All() {
-		if lateSince := step.replicas[node].lateSince; lateSince != 0 && now-lateSince > faultThreshold {
-			faulty = faulty.With(node)
+		if step.replicas[node].getLateTime(now) >= lastingLateness {
+			lasting = lasting.With(node)
 		}
 	}
-	candidates := cmp.Or(faulty, step.held, step.skipped)
-	if step.cause != api.NoNode && candidates.Contains(step.cause) {
+	candidates := cmp.Or(lasting, step.held, step.skipped)
+	if step.cause != api.NoNode &&
+		(candidates.Contains(step.cause) || (lasting == 0 && step.holds.isActive(now-repeatedHold, step.cause))) {
 		return
 	}
 	step.cause = api.NoNode

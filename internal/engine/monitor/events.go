@@ -9,9 +9,6 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// minListedDuration separates a degrade from the skip of a stall, which is no event and no transition.
-const minListedDuration = 250 * time.Millisecond
-
 // Event is a change of a scope's step in force, or of its cause.
 type Event struct {
 	Scope            string
@@ -57,7 +54,8 @@ func (s *ScopeState) getDecision() decision {
 	}
 }
 
-// findChange returns the present decision, and whether it is due to be reported.
+// findChange returns the present decision, and whether it is due to be reported. The skip of a short stall gives the
+// receipts that the timeout would give, and is no event and no transition.
 func (s *ScopeState) findChange(now host.Time) (next decision, isDue bool) {
 	next = s.getDecision()
 	if next.reason != api.ReasonMonitor || next.step <= s.decision.step {
@@ -65,7 +63,8 @@ func (s *ScopeState) findChange(now host.Time) (next decision, isDue bool) {
 		return next, next != s.decision
 	}
 	s.degradedAt = cmp.Or(s.degradedAt, now)
-	return next, now-s.degradedAt >= minListedDuration
+	rule := &s.definition.Steps[next.step-1].Rule
+	return next, !rule.IsMetBy(rule.GetNodes()&^s.steps[next.step-1].held) || now-s.degradedAt >= lastingLateness
 }
 
 // findChangeTime returns when next came about. A replica that becomes the cause of a degraded step may have been late
@@ -87,12 +86,33 @@ func (s *ScopeState) acceptChange(now host.Time, next decision) {
 	s.degradedAt = 0
 }
 
+// selectCause returns next, or the decision that it restores.
+func (s *ScopeState) selectCause(next decision) decision {
+	if next.step < s.decision.step {
+		return s.decision
+	}
+	return next
+}
+
+// limitTransitions holds the replicas that next skips until the limit allows a restore. It ignores an operator's commands.
+func (s *ScopeState) limitTransitions(now host.Time, next decision) {
+	if next.step == s.decision.step || s.selectCause(next).reason != api.ReasonMonitor {
+		return
+	}
+	s.limit.recordTransition(now)
+	if next.reason != api.ReasonMonitor {
+		return
+	}
+	if restoreAt, isDelayed := s.limit.planRestore(now); isDelayed {
+		for i := range next.step {
+			s.steps[i].holds.repeatUntil(restoreAt, s.steps[i].skipped)
+		}
+	}
+}
+
 // describeChange returns the event that leads from state.decision to next.
 func (m *Monitor) describeChange(now host.Time, state *ScopeState, next decision) Event {
-	cause := next
-	if next.step < state.decision.step {
-		cause = state.decision
-	}
+	cause := state.selectCause(next)
 	event := Event{
 		Scope: state.name, FromStep: state.decision.step, ToStep: next.step,
 		Rule: state.definition.Steps[next.step].Rule.Text, Reason: cause.reason, Node: cause.node,
@@ -103,9 +123,9 @@ func (m *Monitor) describeChange(now host.Time, state *ScopeState, next decision
 		wait := m.waits.findForRule(&skipped.Rule).Round(100 * time.Microsecond)
 		event.Detail = fmt.Sprintf("predicted wait for %s is %v against a timeout of %v; %s",
 			skipped.Rule.Text, wait, skipped.Timeout, m.replicas.DescribeNode(now, cause.node))
-		if hold := &state.steps[cause.step-1].replicas[cause.node].hold; hold.isRepeated(now) {
+		if holds := &state.steps[cause.step-1].holds; holds.isRepeated(now) {
 			event.Detail += fmt.Sprintf("; a repeated fault, so the restore waits for at least %v",
-				(hold.endsAt - now).Round(time.Second))
+				(holds.repeatsUntil - now).Round(time.Second))
 		}
 		if event.ToStep >= event.FromStep && wait <= skipped.Timeout {
 			// The event is reported after its cause, or the scope is held, so the figures alone would deny the degrade.

@@ -3,6 +3,7 @@ package monitor
 import (
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -11,51 +12,73 @@ const (
 	// firstHold joins the parts of one fault. repeatedHold bridges the 10 s between the swings of an unstable replica.
 	firstHold    = time.Second
 	repeatedHold = 13 * time.Second
-	// flapInterval between two restores allows four transitions a minute.
-	flapInterval = 30 * time.Second
+	// No restore makes a scope exceed maxTransitionCount transitions in flapWindow.
+	maxTransitionCount = 4
+	flapWindow         = time.Minute
 )
 
-// hold skips a replica until it has had no fault for a time. It grows while each fault follows the previous restore
-// within flapInterval: the second waits for repeatedHold, and later ones also last at least flapInterval.
-//
-// A degrade cannot be prevented, so only a later restore limits the transitions. The price is the strict receipts
-// between the faults. Only a replica's own faults lengthen its hold, since those of different replicas predict nothing.
-type hold struct {
-	// endsAt is at least duration after the last moment of the last fault, or 0.
-	endsAt   host.Time
-	duration time.Duration
-	// repeatCount is the number of earlier holds that each ended within flapInterval of the next one's start.
-	repeatCount int
+// holds says until when a step skips each replica although it is in time. A degrade cannot be prevented, so only a later
+// restore limits the transitions. The price is the strict receipts between the faults.
+type holds struct {
+	endsAt [api.MaxMembers]host.Time
+	// faultAt is the last moment at which a fault degraded the step, or 0. A fault before joinsUntil continues that one.
+	faultAt, joinsUntil host.Time
+	// repeatsUntil is the end of the holds that are due to a repeated fault or to the transitionLimit.
+	repeatsUntil host.Time
 }
 
-func (h *hold) isActive(now host.Time) bool { return now < h.endsAt }
+func (h *holds) isActive(now host.Time, node api.NodeID) bool { return now < h.endsAt[node] }
 
-// isRepeated reports whether the hold is active, and longer than firstHold.
-func (h *hold) isRepeated(now host.Time) bool { return h.isActive(now) && h.duration > firstHold }
+func (h *holds) isRepeated(now host.Time) bool { return now < h.repeatsUntil }
 
-// recordFault starts or renews the hold, for at least minDuration. If isStepHeld, the fault causes no transition, and
-// need not last flapInterval. Faults within firstHold of each other count as one, even if the hold was shorter.
-func (h *hold) recordFault(now host.Time, minDuration time.Duration, isStepHeld bool) {
-	if now >= h.endsAt+max(firstHold-h.duration, 0) {
-		h.repeatCount++
-		if h.endsAt == 0 || now-h.endsAt >= flapInterval {
-			h.repeatCount = 0
+// recordFault holds node for minDuration. It holds it for repeatedHold if the step's previous fault, or the hold for a
+// repeated one, has ended within that time. Only a fault that degrades the step counts toward a repetition.
+func (h *holds) recordFault(now host.Time, node api.NodeID, minDuration time.Duration, degradesStep bool) {
+	if degradesStep {
+		if h.faultAt != 0 && now-max(h.faultAt, h.repeatsUntil) < repeatedHold && (now >= h.joinsUntil || h.isRepeated(now)) {
+			h.repeatUntil(now+repeatedHold, api.NodeSet(0).With(node))
 		}
-		// Two faults may be chance, so they get repeatedHold only if it would have prevented the second degrade.
-		isBridged := now-h.endsAt < repeatedHold-h.duration
-		h.duration = 0
-		if h.repeatCount >= 2 || (h.repeatCount == 1 && isBridged) {
-			h.duration = repeatedHold
-		}
-		if h.repeatCount >= 2 && !isStepHeld {
-			h.endsAt = now + flapInterval
-		}
+		h.faultAt = now
+		h.joinsUntil = max(h.joinsUntil, now+max(minDuration, firstHold))
 	}
-	h.duration = max(h.duration, minDuration)
-	h.endsAt = max(h.endsAt, now+h.duration)
+	h.endsAt[node] = max(h.endsAt[node], now+minDuration)
 }
 
-// newInheritedHold continues a previous leader's hold, of which only the end is known.
-func newInheritedHold(now, endsAt host.Time) hold {
-	return hold{endsAt: min(endsAt, now+flapInterval), duration: repeatedHold, repeatCount: 1}
+// repeatUntil holds nodes until endsAt at least, as after a repeated fault.
+func (h *holds) repeatUntil(endsAt host.Time, nodes api.NodeSet) {
+	h.repeatsUntil = max(h.repeatsUntil, endsAt)
+	for node := range nodes.All() {
+		h.endsAt[node] = max(h.endsAt[node], endsAt)
+	}
+}
+
+// inherit continues a previous leader's holds, of which only the end is known.
+func (h *holds) inherit(now, endsAt host.Time, nodes api.NodeSet) {
+	h.faultAt = now
+	h.repeatUntil(min(endsAt, now+flapWindow), nodes)
+}
+
+// transitionLimit delays a scope's restores, whichever replicas cause its degrades.
+type transitionLimit struct {
+	// times holds the last transitions, newest first, and 0 for none.
+	times [maxTransitionCount]host.Time
+	// isReached says that the limit has delayed the last restore.
+	isReached bool
+}
+
+func (l *transitionLimit) recordTransition(now host.Time) {
+	copy(l.times[1:], l.times[:])
+	l.times[0] = now
+}
+
+// planRestore returns the earliest time of the restore that follows the last transition, and whether that is after now.
+// Two degrades may be chance, so the third can be the fifth transition of a flapWindow. From then on, each restore
+// leaves room for the next degrade.
+func (l *transitionLimit) planRestore(now host.Time) (restoreAt host.Time, isDelayed bool) {
+	oldest := l.times[maxTransitionCount-1]
+	if l.isReached {
+		oldest = l.times[maxTransitionCount-2]
+	}
+	l.isReached = oldest != 0 && now < oldest+flapWindow
+	return oldest + flapWindow, l.isReached
 }

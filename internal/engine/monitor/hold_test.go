@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/transitions"
@@ -32,7 +33,7 @@ func TestStallsOfOneReplicaCauseFewTransitionsAtEveryPeriod(t *testing.T) {
 				for count := 0; tr.elapsed < 4*time.Minute; count++ {
 					tr.advanceTime(periods[count%len(periods)], tr.pauseNodes(1<<faultyNode, stall))
 				}
-				tr.advanceTime(flapInterval, setFaultyLatency(0))
+				tr.advanceTime(flapWindow, setFaultyLatency(0))
 				assert.Zero(t, tr.state.Step)
 				times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
 				// No rule can prevent the third degrade without a hold after two stalls that may be chance.
@@ -88,10 +89,30 @@ func measureMovingStalls(t *testing.T, interval time.Duration) (degradedTime, st
 	return tr.degradedTime, stalledTime
 }
 
-// See journal/bugs/f584-rare-stalls-hold-a-scope.md.
+// See journal/bugs/f584-rare-stalls-hold-a-scope.md and f731-frequent-stalls-hold-a-scope.md.
 func TestLongStallsOfDifferentReplicasCauseNoHold(t *testing.T) {
-	degradedTime, stalledTime := measureMovingStalls(t, 10*time.Second)
-	assert.Less(t, degradedTime, stalledTime)
+	for _, interval := range []time.Duration{10 * time.Second, 2 * time.Second} {
+		degradedTime, stalledTime := measureMovingStalls(t, interval)
+		assert.Less(t, degradedTime, stalledTime, interval)
+	}
+}
+
+// newLossyReplicaTrace returns five minutes in which stalls take 3% of the time, as under 1% packet loss on one replica.
+func newLossyReplicaTrace(t *testing.T) *trace {
+	t.Helper()
+	tr := newHealthyTrace(t, strictText)
+	for tr.elapsed < 5*time.Minute {
+		interval := time.Duration(tr.random.ExpFloat64() * float64(7*time.Second))
+		tr.advanceTime(ms+interval, tr.pauseNodes(1<<faultyNode, tr.drawDuration(200*ms, 250*ms)))
+	}
+	return tr
+}
+
+// The changes in the receipts are in known_bugs_test.go.
+func TestRetransmissionsOfOneReplicaKeepTheScopeAndItsStrictReceipts(t *testing.T) {
+	tr := newLossyReplicaTrace(t)
+	assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.eventTimes), 4)
+	assertCostBelow(t, tr.getRecording(t), 2)
 }
 
 func TestStallsAtRandomTimesCostUnderTwoPoints(t *testing.T) {
@@ -148,16 +169,17 @@ func listTransitionsOfStallsInTurn(t *testing.T, stallingCount int, interval tim
 	return times
 }
 
-// See journal/bugs/f170-several-replicas-flap.md. The longer intervals are in known_bugs_test.go.
+// See journal/bugs/f170-several-replicas-flap.md.
 func TestStallsOfSeveralReplicasInTurnCauseFewTransitions(t *testing.T) {
 	for stallingCount := 2; stallingCount < nodeCount; stallingCount++ {
-		t.Run(fmt.Sprint(stallingCount), func(t *testing.T) {
-			t.Parallel()
-			const interval = 1500 * ms
-			times := listTransitionsOfStallsInTurn(t, stallingCount, interval)
-			assert.LessOrEqual(t, len(times), 4)
-			assert.LessOrEqual(t, times[len(times)-1], time.Duration(2*stallingCount)*interval)
-		})
+		for _, interval := range []time.Duration{1500 * ms, 6 * time.Second, 7 * time.Second, 10 * time.Second} {
+			t.Run(fmt.Sprint(stallingCount, interval), func(t *testing.T) {
+				t.Parallel()
+				times := listTransitionsOfStallsInTurn(t, stallingCount, interval)
+				assert.LessOrEqual(t, len(times), 4)
+				assert.LessOrEqual(t, times[len(times)-1], time.Duration(2*stallingCount)*interval)
+			})
+		}
 	}
 }
 
@@ -168,6 +190,7 @@ func countTransitionsOfRetransmissions(t *testing.T, meanInterval time.Duration)
 	tr.stallRandomNodes(2*time.Minute, meanInterval, func() time.Duration { return tr.drawDuration(200*ms, 250*ms) })
 	times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
 	assert.Less(t, times[len(times)-1], 15*time.Second, meanInterval)
+	assert.LessOrEqual(t, tr.state.TransitionCount, uint64(4), meanInterval)
 	assert.LessOrEqual(t, len(tr.events), 24, "a stall is no event; meanInterval=%v", meanInterval)
 	tr.advanceTime(repeatedHold+time.Second, setFaultyLatency(0))
 	assert.Zero(t, tr.state.Step, meanInterval)
@@ -181,19 +204,71 @@ func TestRetransmissionsOnAllLinksCauseFewTransitionsAndEvents(t *testing.T) {
 }
 
 func TestHoldGrowsWithRepeatedFaultsAndStartsAgain(t *testing.T) {
-	var h hold
-	for _, fault := range []struct{ sinceRestore, expected time.Duration }{
+	var h holds
+	for i, fault := range []struct{ sinceRestore, expected time.Duration }{
 		{time.Hour, firstHold},
 		{5 * time.Second, repeatedHold},
-		{29 * time.Second, flapInterval},
-		{time.Second, flapInterval},
-		{flapInterval, firstHold},
+		{12 * time.Second, repeatedHold},
+		{repeatedHold, firstHold},
 		{20 * time.Second, firstHold},
-		{20 * time.Second, flapInterval},
 	} {
-		now := h.endsAt + fault.sinceRestore
-		h.recordFault(now, firstHold, false)
-		assert.Equal(t, fault.expected, h.endsAt-now, fault)
+		now, node := slices.Max(h.endsAt[:])+fault.sinceRestore, api.NodeID(i)
+		h.recordFault(now, node, firstHold, true)
+		assert.Equal(t, fault.expected, h.endsAt[node]-now, fault)
+	}
+}
+
+// See journal/bugs/f760-first-hold-counts-as-repeated.md.
+func TestFirstHoldOfRecurringStallsIsNoRepeatedFault(t *testing.T) {
+	tr := newHealthyTrace(t, strictText)
+	for range 2 {
+		tr.advanceTime(2*time.Second, tr.pauseNodes(1<<faultyNode, 300*ms))
+	}
+	require.Len(t, tr.events, 1)
+	assert.Equal(t, 1, tr.state.Step)
+	assert.NotContains(t, tr.events[0].Detail, "repeated")
+	assert.Zero(t, tr.monitor.GetHold())
+}
+
+func TestFailedReplicaThatAStepToleratesProlongsNoHold(t *testing.T) {
+	tr := newHealthyTrace(t, "ANY 4 CLUSTER DEGRADE ON (timeout=20ms) TO MAJORITY CLUSTER")
+	failure := tr.pauseNodes(1<<faultyNode, time.Hour)
+	tr.advanceTime(5*time.Second, failure)
+	for _, duration := range []time.Duration{200 * ms, 2 * time.Second} {
+		pause := tr.pauseNodes(1<<1, duration)
+		tr.advanceTime(duration+2*firstHold, func(node api.NodeID, elapsed time.Duration) time.Duration {
+			return max(failure(node, elapsed), pause(node, elapsed))
+		})
+		assert.Zero(t, tr.state.Step, duration)
+	}
+	assert.Equal(t, uint64(2), tr.state.TransitionCount, "the short pause is no transition")
+}
+
+func TestNoRestoreIsTheFifthTransitionOfAMinute(t *testing.T) {
+	for _, text := range []string{strictText, strictText + " DEGRADE ON (timeout=100ms) TO ANY 2 CLUSTER"} {
+		for _, maxInterval := range []time.Duration{5 * time.Second, 30 * time.Second, time.Minute} {
+			t.Run(fmt.Sprint(len(text), maxInterval), func(t *testing.T) {
+				t.Parallel()
+				tr := newHealthyTrace(t, text)
+				tr.appendInterval = 5 * ms
+				for tr.elapsed < 10*time.Minute {
+					nodes := api.NodeSet(tr.random.IntN(1<<nodeCount)) &^ 1
+					tr.advanceTime(tr.drawDuration(ms, maxInterval), tr.pauseNodes(nodes, tr.drawDuration(ms, 1500*ms)))
+				}
+				tr.advanceTime(flapWindow, setFaultyLatency(0))
+				assert.Zero(t, tr.state.Step)
+				var times []time.Duration
+				for i, event := range tr.events {
+					if event.ToStep < event.FromStep && len(times) >= 4 {
+						assert.GreaterOrEqual(t, tr.eventTimes[i]-times[len(times)-4], time.Minute, event)
+					}
+					if event.ToStep != event.FromStep {
+						times = append(times, tr.eventTimes[i])
+					}
+				}
+				assert.NotEmpty(t, times)
+			})
+		}
 	}
 }
 

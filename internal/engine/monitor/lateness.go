@@ -1,12 +1,13 @@
 package monitor
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tervola/quorate/internal/host"
 )
 
-// This file decides when lateness is a fault. A replica is late while writes that a later step has met time out on it.
+// A replica is late while writes that a later step has met time out on it.
 // The measurements behind these values are in journal/degrade-policy.md and journal/scope-holds.md.
 const (
 	// faultThreshold of one replica's lateness is a fault. Timely confirmations reduce it at recoveryPercent of the rate
@@ -15,24 +16,18 @@ const (
 	faultThreshold  = 600 * time.Millisecond
 	recoveryPercent = 150
 	// A late replica stalls while its wait exceeds the timeout by minStallExcess, as in a pause or a retransmission.
+	// A stall is a fault once the replica has been late for longStall. Shorter ones are left to the stallBudgets.
 	minStallExcess = maxGrace
-	// Lateness that ends within minStallExcess is noise, which counts for about noiseMemory. A replica is not held while
-	// the noise of the others takes over maxNoisePercent of the time: the step then has no steady state to protect.
+	longStall      = 350 * time.Millisecond
+	// Lateness that ends within minStallExcess is noise, which counts for about noiseMemory. While the noise of the other
+	// replicas takes over maxNoisePercent of the time, the step has no steady state to protect. Only unbroken lateness
+	// of lastingLateness is then a fault.
 	noiseMemory     = 10 * time.Second
 	maxNoisePercent = 5
+	lastingLateness = time.Second
 	// A rising latency skips its replica for riseDuration, once in riseInterval.
 	riseDuration = time.Second
 	riseInterval = 30 * time.Second
-)
-
-// stallLimit is the stalled time that is no fault: allowance at once, which refills at 1/refillDivisor of the time.
-type stallLimit struct{ allowance, refillDivisor time.Duration }
-
-var (
-	// replicaLimit applies to each replica, and sharedLimit to all of a step's replicas together. A step that is
-	// stalled for more than a tenth of the time flaps about every second, as under packet loss on all links.
-	replicaLimit = stallLimit{allowance: 350 * time.Millisecond, refillDivisor: 20}
-	sharedLimit  = stallLimit{allowance: 400 * time.Millisecond, refillDivisor: 10}
 )
 
 // lateness is one replica's record against one step's timeout.
@@ -46,10 +41,11 @@ type lateness struct {
 	// noise is a sum of durations that decays with the time constant noiseMemory.
 	noise  time.Duration
 	budget stallBudget
-	hold   hold
 	// risingAt is when a rising latency last predicted a fault, or 0.
 	risingAt host.Time
 }
+
+func (l *lateness) getLateTime(now host.Time) time.Duration { return now - cmp.Or(l.lateSince, now) }
 
 func (l *lateness) addLateTime(now host.Time, elapsed time.Duration) {
 	if l.lateSince == 0 {
@@ -86,48 +82,4 @@ func (l *lateness) recordRise(now host.Time) {
 
 func (l *lateness) isRising(now host.Time) bool {
 	return l.risingAt != 0 && now-l.risingAt < riseDuration
-}
-
-// getMinHold returns the least hold for a fault. An isolated stall predicts no other, so it needs none. Stalls that
-// have exceeded the allowance together are expected to recur after the same gap.
-func (l *lateness) getMinHold(exceedsOnlyOwnAllowance bool) time.Duration {
-	switch {
-	case l.budget.isStalled && l.budget.gap > 0:
-		return firstHold + l.budget.gap
-	case exceedsOnlyOwnAllowance:
-		return 0
-	default:
-		return firstHold
-	}
-}
-
-// stallBudget is a leaky bucket of stalled time. A hold gives up all strict receipts, which is no remedy for stalls that
-// cost a few percent of them.
-type stallBudget struct {
-	// spent is at most the limit's allowance.
-	spent     time.Duration
-	isStalled bool
-	// idleTime has passed since the last stall. gap is the idleTime before that stall, or 0 if the allowance had refilled.
-	idleTime, gap time.Duration
-}
-
-// update takes whether a stall is in progress, and reports whether that is a fault. A stall has lasted for minStall by
-// the time that it counts as one.
-func (b *stallBudget) update(limit stallLimit, elapsed, minStall time.Duration, isStalled bool) (isFault bool) {
-	switch {
-	case !isStalled:
-		b.idleTime += elapsed
-		b.spent = max(b.spent-elapsed/limit.refillDivisor, 0)
-	case b.isStalled:
-		b.spent = min(b.spent+elapsed, limit.allowance)
-	default:
-		b.gap = 0
-		if b.spent > 0 {
-			b.gap = b.idleTime
-		}
-		b.idleTime = 0
-		b.spent = min(b.spent+minStall, limit.allowance)
-	}
-	b.isStalled = isStalled
-	return isStalled && b.spent == limit.allowance
 }

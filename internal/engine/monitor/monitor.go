@@ -1,5 +1,5 @@
 // Package monitor decides, on the write leader, which replicas each step of each scope does not wait for. It skips a
-// replica while it is late, and holds it for a time after a fault.
+// replica while it is late, holds it for a time after a fault, and limits each scope's transitions.
 package monitor
 
 import (
@@ -25,7 +25,7 @@ const (
 	// revised only so often that they take as much time as that many.
 	MaxReportedScopes = 8
 	// FaultMemory is how long a stall or a fault influences the decisions.
-	FaultMemory = 2 * flapInterval
+	FaultMemory = flapWindow
 )
 
 // Monitor is a pure state machine for one epoch.
@@ -88,12 +88,10 @@ func (m *Monitor) selectHeld() (nodes api.NodeSet) {
 func (m *Monitor) GetHold() (result metadata.Hold) {
 	for _, state := range m.scopes {
 		for i := 0; i < len(state.steps) && state.siblingCount == nil; i++ {
-			for node := range state.steps[i].held.All() {
-				if own := &state.steps[i].replicas[node].hold; own.isRepeated(m.updatedAt) {
-					result.Nodes = result.Nodes.With(node)
-					result.EndsAt = max(result.EndsAt, own.endsAt.Truncate(holdResolution))
-					result.StepTimeout = max(result.StepTimeout, state.definition.Steps[i].Timeout)
-				}
+			if step := &state.steps[i]; step.holds.isRepeated(m.updatedAt) {
+				result.Nodes |= step.held
+				result.EndsAt = max(result.EndsAt, step.holds.repeatsUntil.Truncate(holdResolution))
+				result.StepTimeout = max(result.StepTimeout, state.definition.Steps[i].Timeout)
 			}
 		}
 	}
@@ -106,9 +104,7 @@ func (m *Monitor) Track(name string, definition *scope.Scope) *ScopeState {
 	for i := range state.steps {
 		state.steps[i].cause = api.NoNode
 		if inherited := &m.Inherited; m.updatedAt < inherited.EndsAt && definition.Steps[i].Timeout <= inherited.StepTimeout {
-			for node := range inherited.Nodes.All() {
-				state.steps[i].replicas[node].hold = newInheritedHold(m.updatedAt, inherited.EndsAt)
-			}
+			state.steps[i].holds.inherit(m.updatedAt, inherited.EndsAt, inherited.Nodes)
 		}
 	}
 	m.scopes = append(m.scopes, state)
@@ -157,6 +153,7 @@ func (m *Monitor) Update(now host.Time) (events []Event) {
 		state.skippedTime = 0
 		state.isRevised = true
 		if next, isDue := state.findChange(now); isDue {
+			state.limitTransitions(now, next)
 			if isReported {
 				events = append(events, m.describeChange(now, state, next))
 			}

@@ -18,7 +18,9 @@ func TestPausedReplicaDegradesAndRestores(t *testing.T) {
 		tr.advanceTime(25*time.Second, tr.pauseNodes(1<<faultyNode, 10*time.Second))
 		require.Len(t, tr.events, 2)
 		assert.Less(t, tr.eventTimes[0]-start-appendInterval, 25*ms)
-		assert.Equal(t, Event{"test", 0, 1, "MAJORITY CLUSTER", api.ReasonMonitor, faultyNode, tr.events[0].Detail, minListedDuration}, tr.events[0])
+		assert.Equal(t, Event{"test", 0, 1, "MAJORITY CLUSTER", api.ReasonMonitor, faultyNode, tr.events[0].Detail, tr.events[0].Age},
+			tr.events[0])
+		assert.InDelta(t, longStall, tr.events[0].Age, float64(5*ms))
 		assert.Contains(t, tr.events[0].Detail, "timeout of 20ms")
 		assert.Equal(t, Event{"test", 1, 0, "ALL CLUSTER", api.ReasonMonitor, faultyNode, tr.events[1].Detail, 0},
 			tr.events[1])
