@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// unpacedStepBytes is the writeback that a task without pauses keeps in flight, which fills a network disk.
+	// unpacedStepBytes is the I/O that a task without pauses keeps in flight, which fills a network disk.
 	unpacedStepBytes = 1 << 20
 	// removeStepBytes takes a device that discards freed blocks about as long as a write of StepBytes.
 	removeStepBytes = 2 << 20
+	// prefetchBytes is the default of read_ahead_kb. The kernel may shorten a larger request.
+	prefetchBytes = 128 << 10
 )
 
 // pacedFile starts the writeback of each step itself. The kernel would send the whole file at its sync.
@@ -88,34 +90,61 @@ func RemoveFile(fileSystem vfs.FS, path string, task *Task) error {
 }
 
 // PacedReadFS makes the calls of ReadAt on each file that Open returns the steps of a copy of Task. Each such file
-// serves one goroutine at a time.
+// serves one goroutine at a time, which reads it mostly sequentially.
+//
+// The files do their own readahead. The kernel's sends up to twice read_ahead_kb to the device at once, which can be
+// 16 MiB, whatever the pauses between the steps. Every sync and cold read would wait behind that.
 type PacedReadFS struct {
 	vfs.FS
 	Task Task
+	// IsDirect says that the reads bypass the page cache, so that a readahead would read each byte twice.
+	IsDirect bool
 }
 
 // Open implements vfs.FS.
-func (f PacedReadFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.Open(name, options...)
+func (f PacedReadFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
-	return &pacedReader{file, f.Task}, nil
+	return &pacedReader{File: file, task: f.Task, isDirect: f.IsDirect}, nil
 }
 
 type pacedReader struct {
 	vfs.File
-	task Task
+	task     Task
+	isDirect bool
+	// The readahead has covered the bytes from lastOffset, where the previous read began, to prefetchedOffset.
+	lastOffset, prefetchedOffset int64
 }
 
 func (r *pacedReader) ReadAt(buffer []byte, offset int64) (readCount int, err error) {
 	for readCount < len(buffer) && err == nil {
 		err = r.task.RunStep(func() error {
-			step := buffer[readCount:min(readCount+StepBytes, len(buffer))]
-			count, err := r.File.ReadAt(step, offset+int64(readCount))
+			step, stepOffset := buffer[readCount:min(readCount+StepBytes, len(buffer))], offset+int64(readCount)
+			r.startReadahead(stepOffset, stepOffset+int64(len(step)))
+			count, err := r.File.ReadAt(step, stepOffset)
 			readCount += count
 			return err
 		})
 	}
 	return readCount, err
+}
+
+// startReadahead starts to read the bytes [start, end) and the following step.
+func (r *pacedReader) startReadahead(start, end int64) {
+	if r.isDirect {
+		return
+	}
+	if start < r.lastOffset || start > r.prefetchedOffset {
+		r.prefetchedOffset = start
+	}
+	r.lastOffset = start
+	aheadBytes := int64(StepBytes)
+	if !r.task.isPaced() {
+		aheadBytes = unpacedStepBytes
+	}
+	for ; r.prefetchedOffset+prefetchBytes <= end+aheadBytes; r.prefetchedOffset += prefetchBytes {
+		_ = r.Prefetch(r.prefetchedOffset, prefetchBytes) // The read of those bytes reports an error.
+	}
 }

@@ -42,13 +42,65 @@ func TestPacedFilesKeepTheirContents(t *testing.T) {
 				}
 				require.NoError(t, file.Close())
 
-				file, err = PacedReadFS{vfs.Default, newPacedTask(pressure)}.Open(path)
+				file, err = PacedReadFS{FS: vfs.Default, Task: newPacedTask(pressure)}.Open(path)
 				require.NoError(t, err)
 				buffer := make([]byte, len(expected))
 				count, err := file.ReadAt(buffer, 5)
 				require.ErrorIs(t, err, io.EOF)
 				require.Equal(t, expected[5:], buffer[:count])
 				require.NoError(t, file.Close())
+			})
+		}
+	}
+}
+
+// prefetchRecorder is an endless file that compares its reads with its readahead.
+type prefetchRecorder struct {
+	vfs.File
+	// maxPendingBytes is the farthest that the readahead has been beyond the end of a read.
+	prefetchedOffset, prefetchedBytes, maxPendingBytes, unprefetchedReadCount int64
+}
+
+func (r *prefetchRecorder) Prefetch(offset, length int64) error {
+	r.prefetchedOffset = offset + length
+	r.prefetchedBytes += length
+	return nil
+}
+
+func (r *prefetchRecorder) ReadAt(buffer []byte, offset int64) (int, error) {
+	pendingBytes := r.prefetchedOffset - offset - int64(len(buffer))
+	if r.maxPendingBytes = max(r.maxPendingBytes, pendingBytes); pendingBytes < 0 {
+		r.unprefetchedReadCount++
+	}
+	return len(buffer), nil
+}
+
+func TestPacedReadsBoundTheirReadahead(t *testing.T) {
+	const fileBytes = 16 << 20
+	for _, test := range []struct {
+		pressure      float64
+		isDirect      bool
+		maxAheadBytes int64
+	}{{0.75, false, StepBytes}, {1, false, unpacedStepBytes}, {0, true, 0}} {
+		for _, readBytes := range []int{4097, StepBytes, 3*StepBytes + 1} {
+			synctest.Test(t, func(t *testing.T) {
+				recorder := new(prefetchRecorder)
+				reader := &pacedReader{File: recorder, task: newPacedTask(test.pressure), isDirect: test.isDirect}
+				_, err := reader.ReadAt(make([]byte, 100), fileBytes-100) // A file's index is at its end.
+				require.NoError(t, err)
+				recorder.prefetchedBytes = 0
+				buffer, offset := make([]byte, readBytes), int64(0)
+				for ; offset < fileBytes; offset += int64(readBytes) {
+					_, err := reader.ReadAt(buffer, offset)
+					require.NoError(t, err)
+				}
+				require.LessOrEqual(t, recorder.maxPendingBytes, test.maxAheadBytes)
+				if test.isDirect {
+					require.Zero(t, recorder.prefetchedBytes)
+				} else {
+					require.Zero(t, recorder.unprefetchedReadCount)
+					require.LessOrEqual(t, recorder.prefetchedBytes, offset+test.maxAheadBytes)
+				}
 			})
 		}
 	}

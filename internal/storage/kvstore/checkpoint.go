@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/diskio"
@@ -25,6 +27,8 @@ type checkpoint struct {
 	// verifyOnce checks each file's block checksums before its last byte is read, so that damage on this
 	// disk never reaches another node.
 	verifyOnce []func() error
+	// readMutex keeps the transfer to one read of the disk at a time, wherever it is ahead of the check.
+	readMutex sync.Mutex
 	// The first releasedCount files are deleted.
 	releasedCount int
 }
@@ -135,10 +139,12 @@ func (c *checkpoint) readFileAt(fileIndex int, buffer []byte, offset int64) erro
 		go func() { _ = verify() }() // The read of the last byte returns the error.
 	}
 	// The check's reads are the paced ones. A pause here would look like a queue to the target, and shrink its window.
-	file, err := c.fs.FS.Open(c.fs.PathJoin(c.directory, c.manifest.Files[fileIndex].Name))
+	file, err := c.fs.FS.Open(c.fs.PathJoin(c.directory, c.manifest.Files[fileIndex].Name), vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
 	_, err = file.ReadAt(buffer, offset)
 	return errors.Join(err, file.Close())
 }

@@ -15,7 +15,7 @@ func (l *Log) Scrub(throttle func(byteCount int) error) error {
 	files := slices.Concat(l.segments, slices.Collect(maps.Values(l.orphans)))
 	l.mutex.Unlock()
 	paced := *l.directory
-	paced.fs = diskio.PacedReadFS{FS: paced.fs, Task: diskio.Task{Budget: l.options.Budget}}
+	paced.fs = diskio.PacedReadFS{FS: paced.fs, Task: diskio.Task{Budget: l.options.Budget}, IsDirect: paced.direct}
 	for _, file := range files {
 		snapshot, isRetained := l.copyRetained(file)
 		if !isRetained || snapshot.sequence == 0 {
