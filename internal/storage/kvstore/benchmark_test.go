@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
@@ -157,18 +158,19 @@ func (r *benchmarkRun) readGroup(b *testing.B, s *Store, group applyGroup) {
 // BenchmarkStore applies a fixed number of writes to a preloaded store. Run it with -benchtime=1x.
 // cpu-us/write includes flushes, compactions and garbage collection, but not generation or reads.
 func BenchmarkStore(b *testing.B) {
-	for _, name := range []string{"booking", "put", "scattered"} {
+	for _, name := range []string{"booking", "put", "scattered", "documents"} {
 		b.Run(name, func(b *testing.B) {
 			defer runtime.KeepAlive(make([]byte, 256<<20)) // A server's gc_headroom.
 			directory := b.TempDir()
 			s, err := Open(directory, Options{
 				BlockCacheBytes: *cacheMiB << 20, RowCacheBytes: *cacheMiB << 20, WriteBufferBytes: *bufferMiB << 20,
 				RequiresOldFormat: isOldFormatTested,
+				ListScannedTables: func() []api.TableID { return []api.TableID{customerIndex, containerIndex} },
 				// The same number of writes lies between two periodic flushes as at simulatedRate.
 				FlushInterval: 10 * time.Second * simulatedRate / time.Duration(cmp.Or(*writeRate, simulatedRate)),
 			})
 			require.NoError(b, err)
-			w := &workload{random: rand.New(rand.NewPCG(rand.Uint64(), 0)), isScattered: name == "scattered"}
+			w := &workload{random: rand.New(rand.NewPCG(rand.Uint64(), 0)), isScattered: name == "scattered", hasIndexes: name == "documents"}
 			(&benchmarkRun{rate: *writeRate}).applyWorkload(b, s, w, *preloadCount, w.generateInsert)
 			generateEntry := w.generateBooking
 			if name == "put" {

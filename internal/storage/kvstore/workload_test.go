@@ -19,6 +19,9 @@ const (
 	bookingsTable api.TableID = 1 + iota
 	sailingsTable
 	eventsTable
+	referenceIndex
+	customerIndex
+	containerIndex
 
 	sailingCount = 20_000
 	// generatorCount load generators each have their own popular bookings.
@@ -65,7 +68,9 @@ type applyGroup struct {
 type workload struct {
 	random *rand.Rand
 	// isScattered selects less skew than the booking benchmark has, so fewer writes coalesce.
-	isScattered  bool
+	isScattered bool
+	// hasIndexes adds the index entries of "quorate bench --workload documents".
+	hasIndexes   bool
 	lastIndex    uint64
 	bookingCount uint64
 	group        applyGroup
@@ -154,12 +159,42 @@ func (w *workload) generateBooking() *logentry.Entry {
 	return result
 }
 
+// addIndexEntries adds those of the first write of entry. isInsert says that its booking is new.
+func (w *workload) addIndexEntries(entry *logentry.Entry, isInsert bool) {
+	const containerCount, customerCount = 4, 50_000
+	row, statuses := entry.Writes[0], []string{"confirmed", "loaded", "pending", "shipped"}
+	hash := xxh3.Hash(row.Key)
+	addEntry := func(table api.TableID, isDelete bool, format string, fields ...any) {
+		key := append(append(fmt.Appendf(nil, format, fields...), 0, 1), row.Key...)
+		entry.Writes = append(entry.Writes, logentry.Write{Table: table, IsIndexEntry: true, Key: key, Delete: isDelete})
+	}
+	if row.Table != bookingsTable {
+		return
+	}
+	addEntry(customerIndex, !isInsert, "@C%07d\x00@%s", hash%customerCount, statuses[w.random.IntN(len(statuses))])
+	if !isInsert && !row.Delete {
+		addEntry(customerIndex, false, "@C%07d\x00@%s", hash%customerCount, statuses[w.random.IntN(len(statuses))])
+		return
+	}
+	for container := range uint64(containerCount) {
+		addEntry(containerIndex, row.Delete, "@TRVU%07d", hash>>container%1e7)
+	}
+	reference := logentry.Write{Table: referenceIndex, IsIndexEntry: true, Key: fmt.Appendf(nil, "@%020d\x00", hash), Delete: row.Delete}
+	if isInsert {
+		reference.Value = append([]byte{1}, row.Key...)
+	}
+	entry.Writes = append(entry.Writes, reference)
+}
+
 func (w *workload) generateGroup(entryCount int, generateEntry func() *logentry.Entry) applyGroup {
 	w.group = applyGroup{}
 	for ; entryCount > 0; entryCount -= entriesPerFrame {
 		entries := make([]*logentry.Entry, min(entryCount, entriesPerFrame))
 		for i := range entries {
-			entries[i] = generateEntry()
+			previousCount := w.bookingCount
+			if entries[i] = generateEntry(); w.hasIndexes {
+				w.addIndexEntries(entries[i], w.bookingCount > previousCount)
+			}
 			binary.LittleEndian.PutUint64(entries[i].ID[:], w.random.Uint64())
 			binary.LittleEndian.PutUint64(entries[i].ID[8:], w.random.Uint64())
 			entries[i].Fingerprint = w.random.Uint64()
