@@ -71,8 +71,9 @@ func (p chunkPool) trimChunks(keepCount int) {
 	}
 }
 
-// arena holds records. One goroutine appends, and any number read the records that it has published. Keys and values
-// are in different chunks, so that a sort reads keys only.
+// arena holds records. One goroutine appends, and any number read the records that it has published. Keys and large
+// values are in different chunks, so that a sort reads little besides keys. A small value follows its key, and so costs no cache
+// miss of its own.
 type arena struct {
 	chunks [maxChunkCount][]byte
 
@@ -112,16 +113,22 @@ func (a *arena) getBytes(start address) []byte {
 
 // addRecord copies a key, and a value that is the concatenation of header and data.
 func (a *arena) addRecord(key, header, data []byte, isDelete bool) record {
-	value, valueSize := address(0), deletedSize
-	if !isDelete {
-		valueSize = len(header) + len(data)
+	size, valueSize := recordHeaderBytes+len(key), len(header)+len(data)
+	var value address
+	if valueSize >= minSeparatedValueBytes {
 		value = a.allocateBytes(&a.values, valueSize)
-		destination := a.getBytes(value)
-		copy(destination, header)
-		copy(destination[len(header):], data)
+	} else {
+		size += valueSize
 	}
-	size := (recordHeaderBytes + len(key) + recordAlignment - 1) &^ (recordAlignment - 1)
-	added := record(a.allocateBytes(&a.keys, size))
+	added := record(a.allocateBytes(&a.keys, (size+recordAlignment-1)&^(recordAlignment-1)))
+	if value == 0 {
+		value = address(added) + address(size-valueSize)
+	}
+	destination := a.getBytes(value)
+	copy(destination[copy(destination, header):], data)
+	if isDelete {
+		valueSize = deletedSize
+	}
 	*a.getHeader(added) = recordHeader{value: value, valueSize: uint32(valueSize), keySize: uint32(len(key))}
 	copy(a.getKey(added), key)
 	return added
