@@ -1,9 +1,11 @@
 package kvstore
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
+
+	"github.com/tervola/quorate/internal/base/cpucache"
 )
 
 // A comparison sort of records would miss the cache on most comparisons. This one is a radix sort, most significant
@@ -52,7 +54,9 @@ func (a *arena) sortRecords(records []record) run {
 	for i, r := range sorted {
 		entries[i] = sortEntry{abbreviateKey(a.getKey(r)), r}
 	}
-	a.sortEntries(entries, make([]sortEntry, len(entries)), 0)
+	if len(entries) > 1 {
+		a.sortEntries(entries, make([]sortEntry, len(entries)), 0)
+	}
 	for i := range entries {
 		sorted[i] = entries[i].record
 	}
@@ -61,20 +65,26 @@ func (a *arena) sortRecords(records []record) run {
 
 // sortEntries sorts entries of different keys, which share depth bytes and are abbreviated from there.
 func (a *arena) sortEntries(entries, scratch []sortEntry, depth int) {
-	if len(entries) <= maxInsertionSortCount {
-		a.sortByInsertion(entries)
-		return
-	}
 	var differences uint64
 	for i := range entries {
 		differences |= entries[i].abbreviation ^ entries[0].abbreviation
 	}
 	if differences == 0 {
 		depth += abbreviatedBytes
-		for i := range entries {
-			entries[i].abbreviation = abbreviateKey(a.getKey(entries[i].record)[depth:])
-		}
+		a.abbreviateEntries(entries, depth)
 		a.sortEntries(entries, scratch, depth)
+		return
+	}
+	if len(entries) <= maxInsertionSortCount {
+		sortByInsertion(entries)
+		for start, end := 0, 1; start < len(entries); start, end = end, end+1 {
+			for end < len(entries) && entries[end].abbreviation == entries[start].abbreviation {
+				end++
+			}
+			if end-start > 1 {
+				a.sortEntries(entries[start:end], scratch, depth)
+			}
+		}
 		return
 	}
 	start := int32(0)
@@ -105,19 +115,24 @@ func partitionEntries(entries, scratch []sortEntry, shift int) (offsets [256]int
 	return offsets
 }
 
-func (a *arena) sortByInsertion(entries []sortEntry) {
+func (a *arena) abbreviateEntries(entries []sortEntry, depth int) {
+	for chunk := range slices.Chunk(entries, prefetchCount) {
+		for i := range chunk {
+			cpucache.PrefetchPrefix(a.getHeader(chunk[i].record), uintptr(recordHeaderBytes+min(depth, cacheLineBytes)+8))
+		}
+		for i := range chunk {
+			chunk[i].abbreviation = abbreviateKey(a.getKey(chunk[i].record)[depth:])
+		}
+	}
+}
+
+// sortByInsertion compares only abbreviations.
+func sortByInsertion(entries []sortEntry) {
 	for count, inserted := range entries {
-		for count > 0 && a.isEntryBefore(inserted, entries[count-1]) {
+		for count > 0 && inserted.abbreviation < entries[count-1].abbreviation {
 			entries[count] = entries[count-1]
 			count--
 		}
 		entries[count] = inserted
 	}
-}
-
-func (a *arena) isEntryBefore(first, second sortEntry) bool {
-	if first.abbreviation != second.abbreviation {
-		return first.abbreviation < second.abbreviation
-	}
-	return bytes.Compare(a.getKey(first.record), a.getKey(second.record)) < 0
 }
