@@ -187,6 +187,8 @@ type recordIndex struct {
 	// deleted holds the spans of rows that Pebble has deleted without naming their keys. It is immutable, and ascending in
 	// both bounds.
 	deleted atomic.Pointer[[]span]
+	// tables has the getTableBit of every key that has had a slot.
+	tables atomic.Uint64
 }
 
 // findRecord returns the ID of a record that is either key's row or another key's, or 0.

@@ -124,6 +124,13 @@ func (c *rowCache) beginUpdate() *cacheUpdate {
 	return &cacheUpdate{c, c.readTables.Swap(0)}
 }
 
+// affectsRow reports whether the row with key may be in the cache, or may enter it.
+func (u *cacheUpdate) affectsRow(key, value []byte) bool {
+	c := u.cache
+	tables := u.readTables | c.classes[0].tables.Load() | c.classes[1].tables.Load() | c.summaries.tables.Load()
+	return getTableBit(key)&tables != 0 || len(value) > maxCachedBytes
+}
+
 // updateRows applies records of rows, whose keys have hashes.
 func (u *cacheUpdate) updateRows(source *arena, records run, hashes []uint64) {
 	c := u.cache

@@ -198,6 +198,7 @@ func (f *rowFilter) scanPage(target *keyFilter, table *recordTable, keys span) (
 		}
 		hash := hashKey(key)
 		if hashes = append(hashes, hash); table != nil && pointer.id != 0 {
+			setBits(&f.records.tables, getTableBit(key))
 			separatedHashes, recordIDs = append(separatedHashes, hash), append(recordIDs, pointer.id)
 		}
 		if len(hashes) == prefetchCount {
