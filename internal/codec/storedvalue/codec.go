@@ -159,13 +159,17 @@ func (c *Codec) decodeInto(output, stored []byte) ([]byte, *api.Error) {
 // DecodeResponse replaces the stored forms in response with their values, or response with an error.
 func (c *Codec) DecodeResponse(response *api.Response) { c.DecodeResponseInto(nil, response) }
 
-// DecodeResponseInto is DecodeResponse that stores response.Value in output if it fits.
+// DecodeResponseInto is DecodeResponse that stores response.Value, or the values of its rows, in output as far as they fit.
 func (c *Codec) DecodeResponseInto(output []byte, response *api.Response) {
 	var err *api.Error
 	response.Value, err = c.decodeInto(output, response.Value)
 	for i := 0; err == nil && i < len(response.Rows); i++ {
 		row := &response.Rows[i]
-		if row.Value, err = c.Decode(row.Value); err != nil {
+		var rowOutput []byte
+		if byteCount := GetSize(row.Value) + decoderSlackBytes; byteCount <= len(output) {
+			rowOutput, output = output[:byteCount], output[byteCount:]
+		}
+		if row.Value, err = c.decodeInto(rowOutput, row.Value); err != nil {
 			err = api.Errorf(err.Code, "key %.1024q: %s", row.Key, err.Message)
 		}
 	}

@@ -24,3 +24,21 @@ func TestInPlaceCodingStaysWithinEachValue(t *testing.T) {
 		require.Equal(t, value, response.Value)
 	}
 }
+
+func TestRowsOfAResponseShareTheOutputWithoutOverlap(t *testing.T) {
+	codec, expected := NewCodec(nil), []api.Row{}
+	for i, size := range []int{300, 5, 2000, 300, 0, 300, 300} {
+		expected = append(expected, api.Row{Value: bytes.Repeat([]byte{'a' + byte(i)}, size)})
+	}
+	for outputBytes := range 1400 {
+		response, output := api.Response{Rows: slices.Clone(expected)}, make([]byte, outputBytes)
+		for i := range response.Rows {
+			response.Rows[i].Value = codec.EncodeRow(nil, expected[i].Value)
+		}
+		codec.DecodeResponseInto(output, &response)
+		require.Equal(t, expected, response.Rows, "with %d bytes of output", outputBytes)
+		if outputBytes > 1000 {
+			require.Same(t, &output[0], &response.Rows[0].Value[0])
+		}
+	}
+}

@@ -18,8 +18,8 @@ type replyEncoder struct {
 	// of the other fields of the last one, and sharedKey identifies them.
 	sharedKey    receiptKey
 	sharedFields []byte
-	// valueBuffer holds a small decompressed value until it is encoded.
-	valueBuffer [8 << 10]byte
+	// valueBuffer holds the decompressed values of a small reply until they are encoded.
+	valueBuffer [32 << 10]byte
 }
 
 type receiptKey struct {

@@ -29,7 +29,7 @@ func checkDocumentSyntax(request *api.Request) error {
 }
 
 // DecodeResponse makes response what the client gets: it decompresses the values, and reduces them to fields unless
-// that is nil. It may replace response with an error. It stores response.Value in buffer if that fits.
+// that is nil. It may replace response with an error. It stores the values in buffer as far as they fit.
 func (s *Service) DecodeResponse(buffer []byte, fields [][]byte, response *api.Response) {
 	s.codec.DecodeResponseInto(buffer, response)
 	if fields == nil || response.Error != nil {
