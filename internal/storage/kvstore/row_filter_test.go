@@ -3,6 +3,7 @@ package kvstore
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -133,5 +134,29 @@ func TestRecordIndexGrowsOnlyOnceTheProcessHasRoom(t *testing.T) {
 	require.NoError(t, errors.Join(applyChurn(s, 20), s.Flush()))
 	require.Eventually(t, func() bool { return filter.records.current.Load() != nil }, testTimeout, pollInterval)
 	requireChurnRows(t, s)
+	require.NoError(t, s.Close())
+}
+
+// After a start, only the scan has given slots to the table. The first drain has no row for the value log.
+func TestSmallWritesClearTheSlotsThatTheScanHasFilled(t *testing.T) {
+	options := newTestOptions(emptyBallastFS{vfs.NewMem()})
+	options.RequiresOldFormat = nil
+	s, err := Open(testDirectory, options)
+	require.NoError(t, err)
+	largeValue := strings.Repeat("v", minSeparatedValueBytes)
+	require.NoError(t, applyEntries(s, 0, newWriteEntry(newPut(1, "replaced", largeValue), newPut(1, "deleted", largeValue))))
+	require.NoError(t, errors.Join(s.Flush(), s.Close()))
+	s, err = Open(testDirectory, options)
+	require.NoError(t, err)
+	filter := s.database.(*writeBuffer).filter
+	require.Eventually(t, func() bool { return filter.complete.Load() != nil }, testTimeout, pollInterval)
+
+	deletion := logentry.Write{Table: 1, Key: []byte("deleted"), Delete: true}
+	require.NoError(t, errors.Join(applyEntries(s, 0, newWriteEntry(newPut(1, "replaced", "small"), deletion)), s.Flush()))
+	for key, expected := range map[string]string{"replaced": "small", "deleted": ""} {
+		value, err := s.Get(1, []byte(key), storedvalue.ReadOptions{})
+		require.NoError(t, err)
+		require.Equal(t, expected, string(value.Data), key)
+	}
 	require.NoError(t, s.Close())
 }
