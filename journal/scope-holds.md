@@ -229,10 +229,16 @@ Nine nodes on three saturated cores took 1,500 writes/s, with a new cluster for 
 | 1% loss on all nodes for 60 s | 2 | 9 | 1 | 1 |
 | 1% loss on one replica for 60 s, three runs | 0; 0; 4 | 95; 58; 20 | 18; 14; 3 | 0; 4; 3 |
 | Two pauses of 150 ms, 3 s apart | 0 | 528 degraded receipts, or 0.35 s | 4 | 0 |
+| 50 ms of delay on one replica, six times in 37 s, at 1,000 writes/s | 0 | 27; strict again 13 s after the last | 4 | 4 |
 | A pause, and a kill, of 4 s | 1; 1 | Degraded for 5.3 and 5.5 s | 2; 2 | 2; 2 |
 
 The proxy's loss on one replica costs 5 to 11% of the receipts under timeouts alone, so it lies on both sides of the replica's 6%.
-Those cores could not show a worst window of 25 ms. Three nodes at 3,000 writes/s had 79 and 32 ms in a pause and a kill, where 0.4.0 had 63 and 16, in single runs. The code that skips a failed replica is unchanged, and so are its replays.
+
+Those cores could not show a worst window of 25 ms, so three nodes and a router took 3,000 writes/s, with six pauses and six kills of 3 s for each build, alternated, at 0 to 5% steal.
+The worst 1 s p99 had a median of 22.5 ms and a range of 16 to 28, with one run of 52 whose window began 2 s after the kill. The second design had 19.7 ms, and 16 to 26.
+The difference was not traced: the code that skips a failed replica is unchanged, and its replays give the same times. Two first runs without a router had 79 and 32 ms, and 0.4.0 had 63 and 16.
+
+3,000 simulator seeds from 1100000000 passed.
 
 ### What each part gains
 
