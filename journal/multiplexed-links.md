@@ -42,7 +42,7 @@ Opening a session has no answer. A node whose state precedes the user keeps the 
 
 The key needs cluster version 5. Before that, a router has every node verify a new password beforehand, as 0.4.0 did, and takes a link to a restarted leader only once that has hashed all sessions.
 
-The node that verifies a login also asks the leader about it. A node that is behind may accept the right password under its former hash, and every other node would end that session. If the leader does not answer within a second, the login stands, and F277 remains for that case.
+The node that verifies a login also asks the leader about it. A node that is behind may accept the right password under its former hash, and every other node would end that session. If the leader does not answer within a second, the login stands as [unsettled](bugs/f277-login-under-former-hash.md).
 
 ## One catalog
 

@@ -103,6 +103,9 @@ func (r *Router) openLogin(ctx context.Context, given credentials) (*login, erro
 	if l == nil {
 		return nil, errEndedLogin
 	}
+	if !proof.IsUnconfirmed {
+		l.recordConfirmation()
+	}
 	return l, nil
 }
 
@@ -162,7 +165,9 @@ func (l *login) probeLeader() error {
 	err = r.pool.exchangeWithActiveNode(ctx, func(n *nodeConnection, ctx context.Context) error {
 		return n.probeLeader(ctx, binary.LittleEndian.AppendUint64(nil, l.sessionID))
 	})
-	if hasCode(err, api.CodeNoAuth) {
+	if err == nil {
+		l.recordConfirmation()
+	} else if hasCode(err, api.CodeNoAuth) {
 		r.runOnLoop(func() { r.revokeLogin(l) })
 	}
 	return err

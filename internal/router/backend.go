@@ -42,6 +42,11 @@ func (b *backend) GetConfirmationTime() host.Time { return b.router.loop.Now() }
 
 func (*backend) IsFollowingLeader() bool { return true }
 
+func (b *backend) IsLoginSettled(identity auth.Identity, startedAt host.Time) bool {
+	l := b.router.getIdentityLogin(identity)
+	return l != nil && host.Time(l.confirmedAt.Load()) >= startedAt
+}
+
 // HasAllTables returns false, because the state has only the tables that its users may read.
 func (*backend) HasAllTables() bool { return false }
 

@@ -47,6 +47,8 @@ type login struct {
 	cancel context.CancelFunc
 	// lastUsedAt is the last AUTH, or sight of a connection, in Unix nanoseconds.
 	lastUsedAt atomic.Int64
+	// confirmedAt is the host.Time of the leader's last acceptance of the login, or 0.
+	confirmedAt atomic.Int64
 	// useCount counts the HTTP requests, and the clients that wait for the leader's confirmation. verifications shares one
 	// among those: after a stall, thousands log in at once.
 	useCount      atomic.Int32
@@ -77,6 +79,8 @@ func (r *Router) newLogin(given credentials) *login {
 func (l *login) getIdentity() auth.Identity { return auth.NewIdentity(&l.user) }
 
 func (l *login) recordUse() { l.lastUsedAt.Store(time.Now().UnixNano()) }
+
+func (l *login) recordConfirmation() { l.confirmedAt.Store(int64(l.router.service.ReadClock())) }
 
 func (l *login) endUse() {
 	l.recordUse()

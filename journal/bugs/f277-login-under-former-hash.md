@@ -1,4 +1,4 @@
-# F277: a login at an outdated node gets `NOAUTH` although its password is valid (partly open)
+# F277: a login at an outdated node got `NOAUTH` although its password is valid
 
 **Found by** a model-written test of the clients. Release 0.3.0 has it too.
 
@@ -7,18 +7,24 @@ until the node closed it 30 s later.
 
 **Cause.** A login ends with its salted hash, and the node had verified the former one. It cannot tell whether the change preceded the login.
 
-**Fix.** A connection records a login that it accepted while the leader was silent or the state was behind. If that login ends before a confirmed state has accepted it at one of its commands, and the user exists,
-the node answers `REFUSED` with `closing` and closes the connection. The client's next login gets the true answer. No access is widened.
+**Fix.** A login is *settled* once the leader's state at some later time has accepted it, or has lacked its user. Only then is `NOAUTH` true for it. No access is widened.
 
-**Still open.** `NOAUTH` remains for a request that reaches the leader before the node has caught up, and for a login before the node has noticed its fault (about 1 s of a partition, or 3 s without control messages).
-Another `AUTH` helps once the node has caught up, and the Go client logs in again by itself.
+| Path | How a login is settled | Until then |
+|---|---|---|
+| RESP, at a node | The login awaits a confirmation of the state for up to 1 s, unless the node has noticed that it is cut off or behind. Concurrent logins share one | The leader's `NOAUTH` becomes `REFUSED` with `behind`. Once the node knows that the login has ended, it answers `REFUSED` with `closing`, and closes the connection |
+| RESP, at a router | By the leader's answer, which a router's login already awaits for up to 1 s | The same |
+| HTTP | After a `NOAUTH`, the server verifies the request's password again, against a confirmed state | `REFUSED` with `behind`, unless that fails too |
 
 | Rejected | Why |
 |---|---|
-| Confirm the state at each login | Each login would wait for the leader, also during a failover, and a cut-off node must still accept logins for `STALE` reads |
+| Review only a login that was accepted while the leader was silent or the state behind, the first fix | It missed the first 1 s of a partition and 3 s without control messages, relayed the leader's `NOAUTH`, and did not cover routers or HTTP |
+| Require the confirmation at each login | A cut-off node must still accept logins for `STALE` reads |
+| Start the confirmation without awaiting it | Tried. A partition just after the login left it unsettled, so a later change of the user closed the connection, and `TestRevokedUserGetsNoLaterRowFromANodeThatWasDisconnected` failed |
 | Keep the password, and verify it against the new hash | A node would hold passwords in plain text, and a connection could outlast the drop of its user |
-| Close after every login that no confirmation has followed | A password change within a second of a login would close a connection on which a program may send `AUTH` again |
+| Rely on the periodic confirmation | A password change within a second of a login would close a connection on which a program may send `AUTH` again |
 
-**Cost.** After a real change of the password, such a connection closes instead of getting `NOAUTH`.
+**Cost.** If the password really changes before the login is settled, the connection closes instead of getting `NOAUTH`. A login at a node now takes a round trip to the leader, as at a router, and up to 1 s during a failover.
 
-**Tests.** `TestLoginAtAPartitionedNodeEndsWithItsConnection` and `TestKnownBugF277…` in `tests/outdated`.
+**Not covered.** A node that still waits for its cluster after a power loss has no leader to ask. It passes on the other members' `NOAUTH` for `declare-lost`, which is false if it has missed that the user was created again.
+
+**Tests.** Those with `Login` in their names in `tests/outdated/denial_test.go`.

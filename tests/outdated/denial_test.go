@@ -3,6 +3,7 @@ package outdated_test
 import (
 	"bytes"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -168,14 +169,56 @@ func TestLoginAtAPartitionedNodeEndsWithItsConnection(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
-// The leader denies the former hash, and the node relays that although the password is valid.
-func TestKnownBugF277LoginAtAnOutdatedNodeGetsNoAuthFromTheLeader(t *testing.T) {
+// F277: the leader denies the former hash, although the password is valid.
+func TestLoginAtAnOutdatedNodeGetsNoFalseNoAuth(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	f.recreateUserDuring("stall-control")
-	errorText := f.dialAsUser(f.replica, "app").runLine("GET bookings k")
-	if strings.HasPrefix(errorText, "REFUSED") {
-		t.Log("the request did not reach the leader:", errorText)
-		return
-	}
-	require.Regexp(t, "^NOAUTH", errorText)
+	later := f.dialAsUser(f.replica, "app")
+	assert.Regexp(t, `^REFUSED .*\[reason=(behind|no_leader)`, later.runLine("GET bookings k"))
+	assert.Regexp(t, `^UNKNOWN .*\[reason=(behind|no_leader)`, later.runLine("PUT bookings k v ID r1"))
+	assert.Regexp(t, "^REFUSED ", later.runLine("LOSSES"))
+	assert.Equal(t, http.StatusServiceUnavailable, f.readAsApp(f.replica))
+
+	f.injectFault("heal")
+	f.waitUntil("the node has the new user", func() bool { return f.readAsApp(f.replica) == http.StatusOK })
+	require.Regexp(t, `^REFUSED .*\[reason=closing`, later.runLine("GET bookings k"))
+}
+
+// F277: the node has not noticed its fault at the login.
+func TestLoginJustAfterAPartitionEndsWithItsConnection(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.recreateUserDuring("partition")
+	later := f.dialAsUser(f.replica, "app")
+	f.injectFault("heal")
+	f.waitUntil("the node has the new user", func() bool {
+		return f.dialAsUser(f.replica, "app").runLine("GET bookings k") == ""
+	})
+	require.Regexp(t, `^REFUSED .*\[reason=closing`, later.runLine("GET bookings k"))
+}
+
+// F277: only the outdated node answers the router, so no leader confirms the login.
+func TestUnconfirmedLoginAtARouterEndsWithItsConnection(t *testing.T) {
+	f := startFixture(t, devcluster.Options{RouterCount: 1})
+	f.recreateUserDuring("partition")
+	f.injectFault("kill", f.leader.Name, f.otherReplica.Name)
+	later := f.dialAsUser(devcluster.Node{ClientAddress: f.GetManifest().Routers[0].ClientAddress}, "app")
+	f.injectFault("start", f.leader.Name, f.otherReplica.Name)
+	f.injectFault("heal")
+	f.waitUntil("the router closes the connection", func() bool {
+		errorText := later.runLine("GET bookings k")
+		require.Regexp(t, "^REFUSED", errorText)
+		return strings.Contains(errorText, "[reason=closing")
+	})
+}
+
+// readAsApp returns the HTTP status of a read through node.
+func (f *fixture) readAsApp(node devcluster.Node) int {
+	f.t.Helper()
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+node.HTTPAddress+"/v1/position", nil)
+	require.NoError(f.t, err)
+	request.SetBasicAuth("app", "app")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	require.NoError(f.t, response.Body.Close())
+	return response.StatusCode
 }

@@ -38,6 +38,8 @@ type Proof struct {
 	StateVersion uint64 `json:"state_version"`
 	// Token is nil while the cluster has no key. Each node then runs the slow hash once.
 	Token []byte `json:"token,omitempty"`
+	// IsUnconfirmed says that the leader has not answered, so the hash may be a former one.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Session is a Login that a node has accepted.

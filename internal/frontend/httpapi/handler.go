@@ -136,6 +136,7 @@ func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 		current.access.Output = h
 		current.access.Address = address
 		result, err = current.runWithBody(writer, run)
+		err = current.reviewDenial(err)
 	}
 	if err == nil {
 		err = current.writeResult(writer, result)
@@ -148,6 +149,22 @@ func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 		addChallenge(writer, request)
 	}
 	writeError(writer, failure, current.requestID)
+}
+
+// reviewDenial replaces a NOAUTH that may be for a former hash of the request's password.
+func (e *exchange) reviewDenial(err error) error {
+	if !service.HasCode(err, api.CodeNoAuth) {
+		return err
+	}
+	name, password, hasLogin := e.request.BasicAuth()
+	if !hasLogin {
+		return err
+	}
+	reviewed := e.handler.config.Service.ReviewPassword(name, password, service.ConvertError(err))
+	if e.requestID != "" {
+		return reviewed.ExplainToResender([]byte(e.requestID))
+	}
+	return reviewed
 }
 
 // rejectMisplacedArguments keeps a condition or an option outside the body from being ignored.

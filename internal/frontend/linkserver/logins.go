@@ -134,7 +134,9 @@ func (s *Server) verifyLogin(ctx context.Context, name, password string) (router
 	probeContext, cancel := context.WithTimeout(ctx, routerlink.VerifyTimeout)
 	defer cancel()
 	request := api.Request{Kind: api.KindPosition, User: name, Credential: identity.GetCredential()}
-	if _, denial := s.backend.Execute(probeContext, &request); service.HasCode(denial, api.CodeNoAuth) {
+	_, denial := s.backend.Execute(probeContext, &request)
+	isDenied := service.HasCode(denial, api.CodeNoAuth)
+	if isDenied {
 		if err := s.backend.ConfirmDenial(ctx, s.service.ReadClock(), denial); err != nil {
 			return routerlink.Proof{}, err
 		}
@@ -146,7 +148,7 @@ func (s *Server) verifyLogin(ctx context.Context, name, password string) (router
 	s.requireTokenKey(state)
 	return routerlink.Proof{
 		Credential: identity.GetCredential(), StateVersion: state.Version - state.GrantUpdateCount,
-		Token: auth.IssueToken(state, identity, password),
+		Token: auth.IssueToken(state, identity, password), IsUnconfirmed: denial != nil && !isDenied,
 	}, nil
 }
 

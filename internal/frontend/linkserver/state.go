@@ -91,7 +91,7 @@ func (l *link) describeStatus(query *routerlink.StatusQuery) *routerlink.Status 
 		NodeName: state.GetNodeName(stats.Self), IsLeader: state.Leader == stats.Self,
 		IsAuthorized:    l.isAuthorized.Load(),
 		AdmitsAnonymous: s.service.GetAuthenticator().CheckIdentity(state, auth.Identity{}) == nil,
-		HasContact:      s.backend.IsFollowingLeader(),
+		HasContact:      stats.HasContact && s.backend.IsFollowingLeader(),
 		WriteOutage:     stats.Leader.WriteOutage, MaxClientDelay: s.backend.GetMaxInputAge(),
 		MaxUnstampedWait: s.config.MaxUnstampedWait,
 	}

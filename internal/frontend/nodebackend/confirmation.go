@@ -111,8 +111,15 @@ func (b *Backend) ConfirmStatePeriodically(ctx context.Context) {
 
 // IsFollowingLeader reports whether the leader answers, and the state was not behind at the last confirmation.
 func (b *Backend) IsFollowingLeader() bool {
-	stats := b.service.GetStats()
-	return stats.HasContact && !stats.Leader.IsSilent && !b.confirmation.isBehind.Load()
+	return !b.service.GetStats().Leader.IsSilent && !b.confirmation.isBehind.Load()
+}
+
+// IsLoginSettled implements service.Authority.
+func (b *Backend) IsLoginSettled(identity auth.Identity, startedAt host.Time) bool {
+	isConfirmed := b.GetConfirmationTime() > startedAt // The state is read after it.
+	state := b.service.GetState()
+	return isConfirmed && state != nil &&
+		(b.service.GetAuthenticator().CheckIdentity(state, identity) == nil || state.FindUser(identity.Name) == nil)
 }
 
 // GetConfirmationTime implements service.Authority.

@@ -111,7 +111,7 @@ func (d *dispatcher) addResult(specification *commandSpecification, reply []byte
 	case specification.isHandshake && d.isRefusalOfRestart(err):
 		d.closeConnection()
 	default:
-		d.addReply(nil, explainRejection(d.arguments, err))
+		d.addReply(nil, explainRejection(d.arguments, reviewError(d.connection.loginReview, err)))
 	}
 }
 

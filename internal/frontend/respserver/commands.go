@@ -173,7 +173,7 @@ func (d *dispatcher) runConcurrently(
 		if err == nil && !cmd.chargeOutput(replyBytes) {
 			err = service.ErrOutputOverload
 		}
-		cmd.setReply(err, parts...)
+		cmd.setReply(reviewError(cmd.loginReview, err), parts...)
 		c.flushReplies()
 	})
 }

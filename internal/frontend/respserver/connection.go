@@ -96,7 +96,7 @@ type connection struct {
 	// forwardedIdentity sent the last data command, if hasForwarded.
 	forwardedIdentity auth.Identity
 	hasForwarded      bool
-	loginReview       service.LoginReview
+	loginReview       *service.LoginReview
 	// hookContext is created by the first ADMIN, LOSSES or CHANGES.
 	hookContext context.Context
 	cancelHooks context.CancelFunc

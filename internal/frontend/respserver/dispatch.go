@@ -77,7 +77,7 @@ type loginCheck struct {
 	// access is valid if err is nil.
 	access service.Access
 	err    error
-	// isOutdated is the result of service.LoginReview.IsOutdated. err is then not to be trusted.
+	// isOutdated says that the login has ended before it was settled. err is then not to be trusted.
 	isOutdated bool
 }
 
@@ -86,7 +86,11 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	c := d.connection
 	var login loginCheck
 	login.access, login.err = c.service.GetAccess(c.identity)
-	login.isOutdated = c.loginReview.IsOutdated(c.service, c.identity)
+	if c.loginReview.IsSettled() {
+		c.loginReview = nil
+	} else {
+		login.isOutdated = c.needsAuthentication()
+	}
 	if size, err = d.parseArguments(&login, input); err != nil {
 		d.publishCommands()
 		return 0, c.rejectInput(err)
@@ -216,7 +220,7 @@ func (d *dispatcher) forwardCommand(access service.Access, specification *comman
 	}
 	if err != nil {
 		cmd.recycle()
-		d.addReply(nil, err)
+		d.addResult(specification, nil, err)
 		return
 	}
 	d.stampArrival(call)

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -14,7 +15,14 @@ func (c *connection) setIdentity(identity auth.Identity) {
 	c.service.GetAuthenticator().RecordUse(c.identity)
 	c.identity = identity
 	c.publishedIdentity.Store(&identity)
-	c.loginReview = c.service.StartLoginReview(identity)
+	c.loginReview = nil
+}
+
+func reviewError(review *service.LoginReview, err error) error {
+	if service.HasCode(err, api.CodeNoAuth) {
+		return review.ReviewError(service.ConvertError(err))
+	}
+	return err
 }
 
 // ListConnectedIdentities returns the logins of the open connections.

@@ -107,7 +107,7 @@ func runAuth(d *dispatcher, _ service.Access, arguments [][]byte) ([]byte, error
 		name = string(arguments[0])
 	}
 	d.prepareToBlock()
-	password := string(arguments[len(arguments)-1])
+	password, startedAt := string(arguments[len(arguments)-1]), c.service.ReadClock()
 	identity, err := c.service.Authenticate(c.accepted.GetRequestContext(), name, password)
 	if err != nil {
 		return nil, err
@@ -117,6 +117,7 @@ func runAuth(d *dispatcher, _ service.Access, arguments [][]byte) ([]byte, error
 		return nil, nil
 	}
 	c.setIdentity(identity)
+	c.loginReview = c.service.StartLoginReview(c.accepted.GetRequestContext(), identity, startedAt)
 	return newOKReply(), d.identifyConnection()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/gateway"
 )
 
@@ -39,6 +40,8 @@ type command struct {
 	withTTL bool
 	// revocation replaces the reply of a forwarded read. Only the loop sets it, under the connection's flushMutex.
 	revocation *api.Error
+	// loginReview is the connection's at the start of the command.
+	loginReview *service.LoginReview
 	// chargedBytes is this command's share of service.OutputBudget.
 	chargedBytes int64
 	call         gateway.Call
@@ -61,6 +64,7 @@ func newCommand(c *connection) *command { return allocateCommand().initialize(c)
 func (cmd *command) initialize(c *connection) *command {
 	cmd.connection = c
 	cmd.protocol = c.protocol
+	cmd.loginReview = c.loginReview
 	cmd.weight = minCommandWeight
 	return cmd
 }

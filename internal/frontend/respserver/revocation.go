@@ -43,7 +43,7 @@ func (c *connection) revokeReads(check func(*api.Request) *api.Error) (unconfirm
 		if !cmd.forwarded || cmd.revocation != nil || service.HasEffect(&cmd.call.Request) {
 			continue
 		}
-		if cmd.revocation = check(&cmd.call.Request); cmd.revocation == nil {
+		if cmd.revocation = cmd.loginReview.ReviewError(check(&cmd.call.Request)); cmd.revocation == nil {
 			continue
 		}
 		if !cmd.ready.Swap(false) {

@@ -50,6 +50,8 @@ type Authority interface {
 	GetConfirmationTime() host.Time
 	// IsFollowingLeader returns false if the state is likely to be outdated.
 	IsFollowingLeader() bool
+	// IsLoginSettled reports whether the leader's state at some time after startedAt has accepted identity, or lacked its user.
+	IsLoginSettled(identity auth.Identity, startedAt host.Time) bool
 	// HasAllTables reports whether a table that the state lacks does not exist.
 	HasAllTables() bool
 }

@@ -3,6 +3,8 @@ package service
 import (
 	"context"
 	"strconv"
+	"sync/atomic"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -11,9 +13,17 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// ErrOutdatedLogin answers the commands of a connection for which LoginReview.IsOutdated holds.
-var ErrOutdatedLogin = api.Errorf(api.CodeRefused, "this node accepted the login while its users may have been "+
-	"outdated, and the user has changed: repeat the command on a new connection").WithReason(api.ErrorClosing)
+const (
+	loginReviewTimeout = time.Second
+	outdatedLoginText  = "this node accepted the login while its users may have been outdated, and the user has changed"
+)
+
+var (
+	// ErrOutdatedLogin is the last reply of a connection whose login has ended before it was settled.
+	ErrOutdatedLogin = api.Errorf(api.CodeRefused, "%s: repeat the command on a new connection",
+		outdatedLoginText).WithReason(api.ErrorClosing)
+	errUnsettledLogin = api.Errorf(api.CodeRefused, "%s: log in again", outdatedLoginText).WithReason(api.ErrorBehind)
+)
 
 // Authenticate verifies a password. It may block for a few seconds. If ctx belongs to a connection, the login takes
 // turns with those of other addresses, and with those of the connections that have or have not failed before.
@@ -62,34 +72,64 @@ func (s *Service) IdentifyConnection(accepted *clientlistener.Conn, user string)
 	return ErrTooManyClients
 }
 
-// LoginReview follows a login that outlasts its request, until a confirmed state has accepted it.
+// LoginReview follows a login that outlasts its request, until it is settled as in Authority.IsLoginSettled. Until then
+// the login may have used a former hash of a password that is still valid, so NOAUTH could be false. It is safe for
+// concurrent use. A nil LoginReview is settled.
 type LoginReview struct {
-	// unconfirmedAt is the time of the login if the state was likely to be outdated then. Otherwise it is 0.
-	unconfirmedAt host.Time
+	service   *Service
+	identity  auth.Identity
+	startedAt host.Time
+	isSettled atomic.Bool
 }
 
-// StartLoginReview follows a successful Authenticate.
-func (s *Service) StartLoginReview(identity auth.Identity) LoginReview {
-	if identity.Name == "" || s.backend.IsFollowingLeader() {
-		return LoginReview{}
+// StartLoginReview follows a successful Authenticate that began at startedAt. It waits up to loginReviewTimeout for the
+// leader. The login stands without an answer, because a node that is cut off must still accept it for STALE reads.
+func (s *Service) StartLoginReview(ctx context.Context, identity auth.Identity, startedAt host.Time) *LoginReview {
+	review := &LoginReview{service: s, identity: identity, startedAt: startedAt}
+	if !review.IsSettled() && s.backend.IsFollowingLeader() {
+		ctx, cancel := context.WithTimeout(ctx, loginReviewTimeout)
+		defer cancel()
+		_ = s.backend.ConfirmState(ctx) // After a failure, a later confirmation can settle the login.
 	}
-	return LoginReview{s.ReadClock()}
+	if review.IsSettled() {
+		return nil
+	}
+	return review
 }
 
-// IsOutdated reports whether the login has ended by a change that may have preceded it. Its password may still be
-// valid under another hash, so NOAUTH could be false.
-func (r *LoginReview) IsOutdated(s *Service, identity auth.Identity) bool {
-	if r.unconfirmedAt == 0 {
-		return false
+// IsSettled reports whether a NOAUTH for the login is true. It never changes back.
+func (r *LoginReview) IsSettled() bool {
+	if r == nil || r.isSettled.Load() {
+		return true
 	}
-	isConfirmed := s.backend.GetConfirmationTime() > r.unconfirmedAt // The state is read after it.
-	state := s.GetState()
-	switch {
-	case state == nil:
-	case s.authenticator.CheckIdentity(state, identity) != nil:
-		return state.FindUser(identity.Name) != nil
-	case isConfirmed:
-		r.unconfirmedAt = 0
+	if r.service.backend.IsLoginSettled(r.identity, r.startedAt) {
+		r.isSettled.Store(true)
 	}
-	return false
+	return r.isSettled.Load()
+}
+
+// ReviewError returns the reply to a command of the login that has failed with err. A node that still waits for its
+// cluster has no leader that could settle a login, so the other members' denial stands there.
+func (r *LoginReview) ReviewError(err *api.Error) *api.Error {
+	if err != nil && err.Code == api.CodeNoAuth && !r.IsSettled() && r.service.GetState() != nil {
+		return errUnsettledLogin
+	}
+	return err
+}
+
+// ReviewPassword returns the reply to a request with its own password, which Authenticate has accepted, but which has then
+// failed with the NOAUTH denial.
+func (s *Service) ReviewPassword(name, password string, denial *api.Error) *api.Error {
+	if s.GetState() == nil {
+		return denial // As in LoginReview.ReviewError.
+	}
+	// With the request's context, a router would trust the login that it has.
+	ctx, cancel := context.WithTimeout(s.GetAbortContext(), DenialTimeout)
+	defer cancel()
+	if s.backend.ConfirmState(ctx) == nil {
+		if _, err := s.backend.VerifyPassword(ctx, s.GetState(), name, password); err != nil && !HasCode(err, api.CodeRefused) {
+			return denial
+		}
+	}
+	return errUnsettledLogin
 }

@@ -35,7 +35,7 @@ func (s *Service) QueueCalls(calls []Submission) (needsWakeup bool) {
 }
 
 // FinishCall makes a completed call's response final. It runs on the loop.
-func (s *Service) FinishCall(call *gateway.Call, isFromClient bool) {
+func (s *Service) FinishCall(call *gateway.Call, isFromClient bool, login *LoginReview) {
 	response := &call.Response
 	if response.Error == nil {
 		if err := CheckRead(s.GetState(), &call.Request); err != nil {
@@ -45,6 +45,7 @@ func (s *Service) FinishCall(call *gateway.Call, isFromClient bool) {
 			*response = api.Response{Kind: response.Kind, Error: err}
 		}
 	}
+	response.Error = login.ReviewError(response.Error)
 	switch {
 	case !isFromClient:
 	case response.Error == nil:
@@ -116,7 +117,7 @@ func (s *Service) SubmitSingleCall(ctx context.Context, call *gateway.Call) (wai
 		if call.Ticket.IsCounted() {
 			call.Ticket.Release(call.Response.Error)
 		}
-		s.FinishCall(call, isFromClient)
+		s.FinishCall(call, isFromClient, nil)
 		now := s.ReadClock()
 		s.RecordStages(call, now, now)
 		result <- call.Response
