@@ -8,6 +8,9 @@ The cases that did not pass also ran on release 0.4.0. A case whose setup fails 
 | 083b549f | 131 | 3 | 9 |
 | 95fae6ca with the fix of F387 (a4ae58ee) | 135 | 2 | 6 |
 | fe894022, once, ten at a time | 126 | 2 | 15 |
+| cfadacc7, once, four at a time on four cores | 124 | 3 | 16 |
+
+In the last run, F59 and the two limits of F91 and F92 below showed their bugs. The sixteenth failed setup is F47's flood of `PING`s, which pins its processes to six cores. A copy that uses four passed.
 
 The cases of F292, F296 to F298 and F305 to F307 passed both times. So did a separate one for F308: with groups 30 ms apart, no booking failed after a kill, beside `majority`, `async` or `group_strict` writes. F299 to F304 have no such case.
 
@@ -25,19 +28,20 @@ The cases of F34, F38 and F52 pass on 0.4.0, but got `UNKNOWN` for `ASYNC` write
 | F92, `declare-lost` | Shows the bug | The scope saves no time, so it gets [no table grant](bugs/f308-grant-without-a-gain.md), and no fence arises | Sets `grant_threshold` to 0 | The write still commits below its floor, and `declare-lost` and `LOSSES` name it. Without a grant the successor aborts it, and `declare-lost` has nothing to do |
 
 Nine more setups fail from fe894022 on. Six used `trust_clocks` to get receipts from an isolated leader, which [the two-clock lease](two-clock-lease.md) rules out. Three waited for a blob file.
-Each adapted case ran once at cfadacc7, and once at e33ed9af with the fault `stall-log` added to its `dev` command (1c2fe0cb). **All nine pass now, and all nine show their bug at e33ed9af.**
+Each adapted case ran twice at cfadacc7, and once at e33ed9af with the fault `stall-log` added to its `dev` command (1c2fe0cb). **All nine pass now, and all nine show their bug at e33ed9af.**
 
 | Bug | The adapted case | At cfadacc7 | At e33ed9af |
 |---|---|---|---|
-| F11, three cases | Stalls the leader's log. A loss record now passes only if it covers and lists all five writes | 24 of 24 trials pass. In 17 the node rejected no directory, so the record came from the router's report | Five writes are missing, and `LOSSES` is empty |
+| F11, three cases | Stalls the leader's log. A loss record now passes only if it covers and lists all five writes | All trials pass. In 16 of the first run's 24, the node rejected no directory, and a loss record followed without `declare-lost` | Five writes are missing, and `LOSSES` is empty |
 | F12 | Its proxy blocks only the leader's log. The error must name the fence | `REFUSED`, and the merge keeps the write | The router's write replaces it |
 | F18 | Disks of 2 s keep the leader from learning that the damaged record is replicated. Then its log is stalled | All five later writes are merged | They stay in `rejected-*` |
 | F48 with a flood | Stalls the leader's log | All five lost writes are listed | None is |
-| F1, two cases | Damages a file of the value log. Most trials must end in a repair, which proves that the byte was read | 30 repairs in 30 trials, and no wrong answer | A null, and a replaced row |
+| F1, two cases | Damages a file of the value log. Most trials must end in a repair, which proves that the byte was read | 30 repairs in the first run's 30 trials, and no wrong answer | A null, and a replaced row |
 | F60 | Damages a table while a drain writes the value log. Exactly one repair must follow | One repair | Two repairs |
 
 The cases of F1 and F60 also pass on blob files, in a cluster that 0.4.0 created and whose upgrade is not finalized. Each of these bugs still has the tests that its file names,
 and those of F1 and F60 run with both formats of the store. So no test was added.
+New copies of the earlier adapted cases, and of F93's reuse after the lift, pass at cfadacc7 too. Those of F17 stall the leader's log, and show the bug at e33ed9af.
 
 ## Cases that did not pass on 0.4.0 either
 

@@ -7,13 +7,13 @@ It found no lost write and no wrong answer.
 
 `run-upgrade.sh` restarted the nodes before the routers in every round. That suits a test build, but a router of 0.5.0 cannot use a node of 0.4.0. The round that goes back now runs in reverse.
 
-One run had nine data nodes, a witness, two routers, 6,000 connections and 2,000 writes/s for 200 s. It made 36 restarts, and finalized.
+Two runs had nine data nodes, a witness, two routers, 6,000 connections and 2,000 writes/s for 200 s. Each made 36 restarts, and finalized.
 
 | Check | Result |
 |---|---|
-| The main job | No error or violation in 526,000 replies and 13,000 rows that were read back |
-| The recorded workload | No violation in 3.2 million checks, with 191,000 receipts |
-| The longest write gap | **186 ms, so the script failed its limit of 100 ms.** No run without restarts was made for comparison |
+| The main job | No error or violation in about 527,000 replies and 13,000 rows that were read back, in each run |
+| The recorded workload | No violation. The first run had 3.2 million checks and 191,000 receipts |
+| The longest write gap | **186 and 101 ms, so both runs failed the script's limit of 100 ms.** No run without restarts was made for comparison |
 
 ## An operator's mistakes
 
@@ -40,8 +40,8 @@ One node seemed not to convert at all for 19 s. My guess was the archiver that h
 
 ## Packages and inputs
 
-`tools/release` built its five files. The binary of the Debian package, which was unpacked but not installed with `dpkg -i`, and one from `go install` with a local Git URL each ran the main job once:
-60,000 connections and 5,000 writes/s for 40 s, with a frozen replica and a killed leader. Neither had an error or a violation. The README's `dev` command and examples work in a fresh clone.
+`tools/release` built its five files. The binary of the Debian package, which was unpacked but not installed with `dpkg -i`, and one from `go install` with a local Git URL each ran the main job twice:
+60,000 connections and 5,000 writes/s for 40 s, with a frozen replica and a killed leader. No run had an error or a violation. The README's `dev` command and examples work in a fresh clone.
 Without `weed` and `redis-cli` in `PATH`, the tests that need them are skipped, and name the program.
 
 Of 24 variants of a `cluster.toml` and 40 of an import file, as editors and other programs write them, none was misread. The 17 that were rejected are not valid TOML or JSON Lines, or break the documented form, and each error names the line, the field or the cause.
