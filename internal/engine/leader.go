@@ -336,7 +336,7 @@ func (l *leader) runPeriodicChecks(now host.Time) {
 	}
 	l.checkAt = now + commit.ProposalRetryInterval
 	e := l.engine
-	for _, command := range l.progress.ListCaughtUp() {
+	for _, command := range l.progress.ListCaughtUp(now) {
 		e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: e.view.State.Epoch, MarkCaughtUp: &command})
 	}
 	l.proposeSentScopes(now)

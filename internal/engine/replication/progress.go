@@ -187,11 +187,17 @@ func (p *Progress) sendDirective(now host.Time, node api.NodeID, freshIndex uint
 	p.log.host.Send(node, host.ChannelReplication, directive.encode(p.state.Epoch, r.session))
 }
 
-// ListCaughtUp returns the new incarnations that now hold the log as it stood when they rejoined.
-func (p *Progress) ListCaughtUp() []metadata.MarkCaughtUp {
+// ListCaughtUp returns the new incarnations that now hold the log as it stood when they rejoined. A node that is being
+// added must also keep up: the rules begin to wait for it then, and a copy may have taken hours since it rejoined.
+func (p *Progress) ListCaughtUp(now host.Time) []metadata.MarkCaughtUp {
 	var commands []metadata.MarkCaughtUp
 	for node := range p.recipients.All() {
-		if r := &p.replicas[node]; !r.member.CaughtUp && p.states.WasHeard(node) && r.Durable >= r.rejoinIndex {
+		r := &p.replicas[node]
+		holdsLog := p.states.WasHeard(node) && r.Durable >= r.rejoinIndex
+		if r.member.CaughtUp || !holdsLog {
+			continue
+		}
+		if lag, _ := p.measureLag(now, node); !r.member.Adding || lag <= replicastate.MaxLiveLag {
 			commands = append(commands, metadata.MarkCaughtUp{Node: node, Incarnation: r.Incarnation})
 		}
 	}

@@ -36,9 +36,9 @@ func TestNewIncarnationCountsOnlyOnceItIsMarkedCaughtUp(t *testing.T) {
 	setMember(false)
 	lastIndex, session := f.log.Last.Index, Session{Run: 2}
 	f.receiveConfirm(c3, session, Confirm{Incarnation: 1, Received: lastIndex, Durable: lastIndex - 1})
-	require.Empty(t, f.progress.ListCaughtUp())
+	require.Empty(t, f.progress.ListCaughtUp(0))
 	f.receiveConfirm(c3, session, Confirm{Incarnation: 1, Received: lastIndex, Durable: lastIndex})
-	require.Equal(t, []metadata.MarkCaughtUp{{Node: c3, Incarnation: 1}}, f.progress.ListCaughtUp())
+	require.Equal(t, []metadata.MarkCaughtUp{{Node: c3, Incarnation: 1}}, f.progress.ListCaughtUp(0))
 	require.Zero(t, f.progress.Durable[c3])
 	require.Equal(t, replicastate.CatchingUp, f.states.GetState(c3))
 

@@ -187,3 +187,28 @@ func TestRestoredClusterServesOnceItsAbsentMajorityIsRemoved(t *testing.T) {
 		})
 	}
 }
+
+func TestAddedNodeEntersNoRuleWhileItLags(t *testing.T) {
+	for name, members := range map[string]topology{"second": oneNode, "fourth": threeNodes} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, func(t *testing.T) {
+				s := newScenario(t, members)
+				isForAddedNode := func(m *message) bool { return m.receiver.name == "b1" }
+				heal := s.network.addFault(&linkFault{
+					matches: matchChannels(isForAddedNode, host.ChannelReplication), delay: 1500 * time.Millisecond,
+				})
+				s.proposeOn(s.findLeader(), metadata.Command{AddMember: &metadata.Member{Name: "b1", Group: "b"}}, nil)
+				writes := s.runWrites("a1", "all", 15*time.Second)
+				require.NotZero(t, s.getReplicaStatus("b1").DurableIndex)
+				assert.True(t, s.state.FindMember("b1").Adding)
+
+				heal()
+				writes = append(writes, s.runWrites("a1", "all", 5*time.Second)...)
+				assert.False(t, s.state.FindMember("b1").Adding)
+				for _, write := range writes {
+					s.requireSuccess(write)
+				}
+			})
+		})
+	}
+}
