@@ -39,6 +39,22 @@ The default stays at 0.5 ms, because a client with a few dozen writes in flight 
 
 The aims of 4 ms, 10 ms and 115 µs are **missed**. A router takes 58 µs and the eight replicas about 45. Of the leader's time, a sixth is the system calls that send each frame eight times.
 
+### Other intervals, in one cluster
+
+A temporary build switched the intervals every 300 ms, [as for the routers' threads](router-threads.md#the-controlled-comparison), with flushes of 64. Only one run of 22 s was quiet, with 0.2% steal. Four with 6 to 11% had no variant
+with a consistently lower p50 than the default, and one with 49% refused writes.
+
+| Gateway's interval; frames' | p50 | CPU: routers | Leader | Eight replicas |
+|---|---|---|---|---|
+| **0.5; 0.5** | 5.4 | 52 | 36 | 49 |
+| 0.5; 1 | 5.9 | 52 | 30 | 44 |
+| 1; 0.5 | 6.1 | 50 | 33 | 55 |
+| 1; 1 | 6.4 | 49 | 30 | 44 |
+| 0.25; 0.5 | 5.9 | 53 | 36 | 53 |
+| 0.25; 0.25 | 5.8 | 53 | 40 | 60 |
+
+The replicas' figure varies by about 10 µs with the background work in a variant's slots. Shorter intervals gain nothing, because the threads are busy by then.
+
 ## 200 routers
 
 The first version had no interval for many routers at all (ec45c516). Each request was then a batch, the machine was saturated, and the cluster refused writes.

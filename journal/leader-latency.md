@@ -23,6 +23,32 @@ The slowest 1% are mostly amendments, so every stage of the router and the netwo
 **What the leader could still save** is about 0.5 ms, by estimate. Its loop is 75% busy even at this rate, because of the passes' fixed costs and the sends, so a batch waits about 0.15 ms for it. `network` holds the wakeups of a link's reader and writer.
 `frame` is half of `batch_interval`. A read waits for a frame and its majority, about 1 ms, which no protocol without a trusted clock can remove: a query would take most of that, and cost more CPU time.
 
+## The kernel's placement of threads
+
+Every stage was two or three times as long as its work, with half of the cores idle. This virtual machine's kernel has the option `sched_vcpu_pack`, and [threads were known to wait in its run queues](thread-wakeups.md#what-remains).
+So [the controlled comparison](router-threads.md#the-controlled-comparison) also changed the processes' CPU affinity in some of its slots: two cores for each router, six for the leader, eight for all replicas and six for all generators.
+Times are medians of the five runs with under 4% steal.
+
+| Stage, mean | Shared cores, flushes of 64 | Shared cores, flushes of 16 | Separate cores, flushes of 64 |
+|---|---|---|---|
+| The generator's `scheduling` | 0.20 | 0.19 | 0.18 |
+| An amendment's read, over all writes | 0.87 | 0.78 | 0.61 |
+| `remainder`: both sockets' queues, the reply's write and the generator's read | 1.58 | 1.36 | 1.19 |
+| The router: `gateway_queue`, `send` and `reply_queue` | 0.76 | 0.61 | 0.52 |
+| `network` | 0.67 | 0.58 | 0.39 |
+| The leader, with `frame` | 0.65 | 0.61 | 0.47 |
+| `majority` | 0.84 | 0.82 | 0.64 |
+| `rule` | 0.83 | 0.71 | 0.74 |
+| **p50 of a write** | 5.77 | 5.02 | 4.19 |
+| **p99** | 14.5 | 13.3 | 11.0 |
+
+**The largest part is the sharing of cores, about 1.5 ms.** It is in every stage that wakes a thread, and removing it saves no CPU time. The processes of a real deployment do not share cores in this way.
+
+**The generator's share** is its `scheduling`, and probably about as much again in `remainder`, since it reads replies in the same rounds. Without its pause of 200 µs between rounds, `scheduling` fell by only 0.05 and the p50 rose by 0.1 to 1.0:
+the generators then took 10 µs more, and the routers had to wake them for each reply, which took 9 µs. So the pause stays.
+
+**An amendment's read** takes 3 to 4 ms for a fifth of the writes. It hardly moves the p50, and is about 40% of the slowest 1%. Its path is a write's without the wait for the last replica, so it fell with the rest.
+
 ## Puts under `all`
 
 Nine nodes on one disk, 4,096 writes of 1 KB in flight, 10 s.
