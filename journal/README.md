@@ -91,7 +91,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Reads by frames](reads-by-frames.md) | A received frame replaces the query for a read's epoch, and a query asks only the fastest members |
 | [The sequencer's cache misses](sequencer-cache-misses.md) | A pipeline of prefetches, whose gain shows only in a whole cluster |
 | [The overlay's links expire by number](overlay-expiry.md) | An eviction touches no write and no bucket; what still bounds the leader |
-| [Where a healthy write waits](leader-latency.md) | The tail is an amendment's own read; puts under `all` are bound by the device |
+| [Where a healthy write waits](leader-latency.md) | The tail is an amendment's own read; what sharing cores costs; puts under `all` are bound by the device |
 | [The command line's start](command-line-start.md) | Only the selected command's parser is built; the interfaces' timings |
 | [A log write without a wake-up](log-write-without-wakeup.md) | Profiles of the leader and a replica at 90,000 writes/s, and five options that were not kept |
 | [The leader's loop](leader-loop.md) | Batches are prepared where they arrive, which halves the loop's time per write |

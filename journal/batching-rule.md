@@ -55,6 +55,9 @@ with a consistently lower p50 than the default, and one with 49% refused writes.
 
 The replicas' figure varies by about 10 µs with the background work in a variant's slots. Shorter intervals gain nothing, because the threads are busy by then.
 
+With flushes of 16, four runs without steal compared frames every 0.5 and 1 ms. The p50 was 4.65, 4.33, 4.61 and 4.31, against 5.37, 4.63, 4.79 and 4.42. The servers took 154, 126, 133 and 134 µs, against 138, 112, 128 and 113.
+So 1 ms saves about 14 µs for 0.2 ms, and either setting misses one aim further. The default stays: `batch_interval` also times a node's own gateway, where 1 ms would add about 0.7 ms by the table, and a small closed loop waits for each frame.
+
 ## 200 routers
 
 The first version had no interval for many routers at all (ec45c516). Each request was then a batch, the machine was saturated, and the cluster refused writes.

@@ -44,6 +44,20 @@ Times are medians of the five runs with under 4% steal.
 
 **The largest part is the sharing of cores, about 1.5 ms.** It is in every stage that wakes a thread, and removing it saves no CPU time. The processes of a real deployment do not share cores in this way.
 
+A second machine, with at most 0.1% steal, compared coarser divisions in four runs of 24 s, all with flushes of 16. The first run followed the machine's start, and its replicas were slow for a reason that was not diagnosed.
+
+| Separate cores for | p50 | p99 |
+|---|---|---|
+| **Nothing** | 4.65, 4.33, 4.61, 4.31 | 13.2, 10.8, 13.7, 11.4 |
+| The generators | 5.34, 4.28, 4.07, 4.27 | 14.1, 11.1, 9.9, 11.4 |
+| All routers, all nodes, and the generators | 7.57, 3.93, 3.94, 3.96 | 21.7, 10.3, 11.1, 10.8 |
+| Each router, all nodes, and the generators | 6.26, 3.64, 3.40, 3.56 | 15.5, 10.1, 8.4, 9.5 |
+| The same, and the leader apart from the replicas | 5.41, 3.16, 3.49, 3.11 | 18.1, 8.4, 11.0, 8.6 |
+| Nothing, but each router stays on two cores | 4.80, 4.13, 3.81, 3.82 | 13.7, 11.4, 9.0, 9.9 |
+
+So the aims of 4 and 10 ms are within reach only with separate cores, and **are missed as the main job runs**. `quorate dev` sets no affinity: every division was worse in the first run, probably because a process could not borrow cores.
+It would also cap the peak, any node may lead, and clusters on one machine would collide.
+
 **The generator's share** is its `scheduling`, and probably about as much again in `remainder`, since it reads replies in the same rounds. Without its pause of 200 µs between rounds, `scheduling` fell by only 0.05 and the p50 rose by 0.1 to 1.0:
 the generators then took 10 µs more, and the routers had to wake them for each reply, which took 9 µs. So the pause stays.
 
