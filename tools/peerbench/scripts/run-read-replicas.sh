@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures what read replicas cost and give. The quorate in PATH is the server and the generator.
-#   writes: 9+1 nodes without and with 21 read replicas, three of them paused, alternately.
+#   writes: 9+1 nodes without read replicas, with one, and with 21, three of them paused. As a control for what the two sets of
+#           cores share, the last case has none, but runs an unrelated cluster with 18 and the same load on REPLICA_CORES.
 #   reads:  STALE reads on 1, 2, 4 and up to READ_REPLICA_COUNT read replicas, each on one core of REPLICA_CORES.
 # VOTER_CORES has the voters and the generators, and REPLICA_CORES, a list with commas, the read replicas.
 set -euo pipefail
@@ -38,21 +39,47 @@ measure_writes() {
     --duration "$DURATION" --gateway "$(list_field data client_address | paste -sd,)" --skip-cluster-checks --json --quiet |
     jq -r --arg case "$label" '.summary as $s | "\($case): \($s.writes_per_second)/s, p50 \($s.writes.p50_ms) ms, " +
       "p99 \($s.writes.p99_ms) ms, strict share \($s.first_step_share_outside_faults), " +
-      "leader cores \(.shards[0].usage.nodes.a1.cores)"'
+      (.shards[0].usage | "steal \(.steal_percent | round)%, cores of the machine \(.busy_cores | round), of the voters " +
+        ([.nodes | to_entries[] | select(.key | test("^[abc]")).value.cores * 100 | round / 100] | sort | reverse | join(" ")))'
+}
+
+# start_with_read_replicas COUNT
+start_with_read_replicas() {
+  start_cluster --read-replicas "dr=$1"
+  for pid in $(list_field read_replica pid); do taskset -acp "$REPLICA_CORES" "$pid" >/dev/null; done
+}
+
+# run_unrelated_cluster runs in a subshell. It creates the file $directory.ready when its load starts.
+run_unrelated_cluster() {
+  local ready_file=$directory.ready
+  directory=$directory-unrelated VOTER_CORES=$REPLICA_CORES BASE_PORT=$((BASE_PORT + 500))
+  QUORATE_ADDR=127.0.0.1:$BASE_PORT cluster_pid=
+  trap stop_cluster EXIT
+  start_cluster --groups a=1 --no-witness --read-replicas dr=18
+  touch "$ready_file"
+  measure_writes "  the unrelated cluster"
 }
 
 run_writes() {
   start_cluster
   measure_writes "no read replicas"
   stop_cluster
-  start_cluster --read-replicas dr=21
-  for pid in $(list_field read_replica pid); do taskset -acp "$REPLICA_CORES" "$pid" >/dev/null; done
+  start_with_read_replicas 1
+  measure_writes "1 read replica"
+  stop_cluster
+  start_with_read_replicas 21
   # The root of the group's feed is among the paused ones.
   local paused
   paused=$(quorate status --json |
     jq -r '[.nodes[] | select(.read_replica)] | sort_by(.source // "dr" | startswith("dr")) | .[:3] | map(.name) | .[]')
   (sleep 4 && for name in $paused; do quorate fault --dir "$directory" pause "$name" >/dev/null; done) &
   measure_writes "21 read replicas, 3 paused"
+  stop_cluster
+  start_cluster
+  (run_unrelated_cluster) &
+  until rm "$directory.ready" 2>/dev/null; do kill -0 $! && sleep 0.1 || exit 1; done
+  measure_writes "no read replicas, beside an unrelated cluster"
+  wait $!
   stop_cluster
 }
 

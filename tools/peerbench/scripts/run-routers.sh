@@ -3,7 +3,8 @@
 # new routers. A ROUTER_COMMAND is an executable, with any variables before it: "GOMAXPROCS=2 /opt/old/quorate". So several
 # builds of the router alternate on one cluster. The nodes and the generator are the quorate in PATH.
 # With the mode tls, every client, router and node uses TLS, and every client logs in.
-# Optional: RATE, DURATION_SECONDS, CONNECTION_COUNT, KEY_COUNT, ROUTER_COUNT, BASE_PORT, BENCH_OPTIONS, and CONNECT_SECONDS, in
+# ROUTER_COUNT may be a list, such as "10 200 10 200"; each ROUTER_COMMAND then runs with each count.
+# Optional: RATE, DURATION_SECONDS, CONNECTION_COUNT, KEY_COUNT, BASE_PORT, BENCH_OPTIONS, and CONNECT_SECONDS, in
 # which the clients must connect and warm up. PROBE_COMMAND runs during each measurement, with a router's PID as its argument.
 set -euo pipefail
 (($# >= 3)) && [[ $2 == plain || $2 == tls ]] || { echo "usage: $0 WORK_DIRECTORY plain|tls ROUTER_COMMAND..." >&2; exit 2; }
@@ -57,12 +58,15 @@ stop_processes() {
 }
 
 # sum_cpu_ticks PID...
-sum_cpu_ticks() { for pid in "$@"; do cat "/proc/$pid/stat"; done | awk '{ sum += $14 + $15 } END { print sum }'; }
+sum_cpu_ticks() { printf '/proc/%s/stat\n' "$@" | xargs cat | awk '{ sum += $14 + $15 } END { print sum }'; }
 
-# run_workload ROUTER_COMMAND
+# format_cpu_time TICKS: prints the time per write.
+format_cpu_time() { jq -nr "$1 * 1e7 / $(getconf CLK_TCK) / $duration / $rate | \"\(round / 10)us\""; }
+
+# run_workload ROUTER_COMMAND ROUTER_COUNT
 run_workload() {
-  local gateway_flags=() start_time=$((EPOCHSECONDS + ${CONNECT_SECONDS:-15})) bench_pid ticks microseconds
-  for index in $(seq "${ROUTER_COUNT:-6}"); do
+  local gateway_flags=() start_time=$((EPOCHSECONDS + ${CONNECT_SECONDS:-15})) bench_pid router_ticks leader leader_pid leader_ticks
+  for index in $(seq "$2"); do
     : >"$work_directory/r$index.log" # The previous router has left its line there.
     env GOMAXPROCS=$thread_limit GODEBUG=$runtime_settings $1 router --listen "127.0.0.1:$((base_port + 200 + index))" \
       "${router_flags[@]}" 2>"$work_directory/r$index.log" &
@@ -73,15 +77,18 @@ run_workload() {
     --keys "$key_count" --skip-preload --skip-cluster-checks --quiet --json --start-at "$(date -u -d "@$start_time" +%FT%TZ)" \
     ${BENCH_OPTIONS:-} >"$work_directory/result.json" &
   bench_pid=$!
+  leader=$(quorate status --json | jq -r .leader)
+  for index in "${!node_names[@]}"; do [[ ${node_names[index]} != "$leader" ]] || leader_pid=${node_pids[index]}; done
   until ((EPOCHSECONDS >= start_time)); do sleep 0.01; done
-  ticks=$(sum_cpu_ticks "${router_pids[@]}")
+  router_ticks=$(sum_cpu_ticks "${router_pids[@]}") leader_ticks=$(sum_cpu_ticks "$leader_pid")
   [[ -z ${PROBE_COMMAND:-} ]] || $PROBE_COMMAND "${router_pids[0]}" &
   sleep "$duration"
-  ticks=$(($(sum_cpu_ticks "${router_pids[@]}") - ticks))
-  microseconds=$(jq -n "$ticks * 1e7 / $(getconf CLK_TCK) / $duration / $rate | round / 10")
+  router_ticks=$(($(sum_cpu_ticks "${router_pids[@]}") - router_ticks))
+  leader_ticks=$(($(sum_cpu_ticks "$leader_pid") - leader_ticks))
   wait $! || exit_status=1
   wait "$bench_pid" || exit_status=1
-  jq -r --arg name "$mode $1 routers=${microseconds}us" -f "$(dirname "$0")/format-result.jq" "$work_directory/result.json"
+  jq -r --arg name "$mode $2x $1 routers=$(format_cpu_time $router_ticks) leader=$(format_cpu_time $leader_ticks)" \
+    -f "$(dirname "$0")/format-result.jq" "$work_directory/result.json"
   stop_processes "${router_pids[@]}"
   router_pids=()
 }
@@ -91,5 +98,7 @@ trap 'stop_processes "${router_pids[@]}" "${node_pids[@]}"; rm -r "$work_directo
 ulimit -n "$(ulimit -Hn)"
 start_cluster
 exit_status=0
-for router_command in "$@"; do run_workload "$router_command"; done
+for router_command in "$@"; do
+  for router_count in ${ROUTER_COUNT:-6}; do run_workload "$router_command" "$router_count"; done
+done
 exit $exit_status
