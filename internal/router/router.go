@@ -40,6 +40,8 @@ const (
 	minClientDelay = 15 * time.Second
 	// inputBudgetBytes and outputBudgetBytes bound the memory for the clients' commands and replies.
 	inputBudgetBytes, outputBudgetBytes = 48 << 20, 32 << 20
+	// readBufferBytes bounds the large buffers in which late input is read.
+	readBufferBytes = 4 << 20
 )
 
 var errNotConnected = errors.New("no node has answered yet")
@@ -132,6 +134,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 	}, &backend{r.forwarder, newFeed(r), r})
 	r.server = respserver.New(r.service, respserver.Config{
 		Version: options.Version, DescribeProcess: r.describeProcess, HasLittleMemory: true, IsOnlyAddress: true,
+		ReadBufferBytes: readBufferBytes,
 		// Any start may be a restart, or a library may have sent its first attempt through another router.
 		IsRestart: true,
 	})

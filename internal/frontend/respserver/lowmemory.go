@@ -4,7 +4,8 @@ import "sync"
 
 // Each connection's pipeline is bounded, but thousands of full ones fit in no memory. So the commands that are answered
 // but wait behind an earlier one count toward the output budget, as unread replies do. A router has an eighth of a node's
-// memory. So its read buffers are smaller, and it writes its own replies sooner. Config.HasLittleMemory selects this.
+// memory. So its read buffers are smaller, except for late input, and it writes its own replies sooner.
+// Config.HasLittleMemory selects this.
 
 const (
 	routerBufferBytes = 8 << 10

@@ -156,9 +156,12 @@ func (c *Config) getMaxPooledBufferCount() int64 {
 	return cmp.Or(c.ReadBufferBytes, DefaultReadBufferBytes) / pooledBufferBytes
 }
 
+// usePooledBuffer gives even a router a full buffer for input that has accumulated in an overload. Each buffer of input
+// costs a write of its refusals, which takes as long as refusing ten requests.
 func (b *readBuffer) usePooledBuffer(contents []byte) {
 	s := b.connection.server
-	if s.config.HasLittleMemory || s.pooledBufferCount.Load() >= s.config.getMaxPooledBufferCount() {
+	prefersSmallBuffer := s.config.HasLittleMemory && b.connection.inputDelay < polledReadInterval
+	if prefersSmallBuffer || s.pooledBufferCount.Load() >= s.config.getMaxPooledBufferCount() {
 		b.replaceData(append(routerBufferPool.Get().(*[routerBufferBytes]byte)[:0], contents...))
 		return
 	}

@@ -28,7 +28,7 @@ type Config struct {
 	// Links takes the connections that send ROUTER. If it is nil, they are refused.
 	Links *linkserver.Server
 	// ReadBufferBytes bounds the buffers of pooledBufferBytes that are in use, since a reader that waits keeps its buffer, and
-	// only an incomplete command is in the input budget. Further readers get the buffers of a router.
+	// only an incomplete command is in the input budget. Further readers get buffers of routerBufferBytes.
 	ReadBufferBytes int64
 	// HasLittleMemory selects the smaller buffers and the stricter accounting of lowmemory.go.
 	HasLittleMemory bool
