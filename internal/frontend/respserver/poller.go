@@ -213,6 +213,11 @@ func (p *poller) startRound() []*connection {
 			c := p.connections[event.getDescriptor()]
 			c.hasHungUp = c.hasHungUp || event.isHangUp()
 			p.readQueue.pushConnection(c, now)
+			// In an overload, dozens of requests arrive while a connection waits, and an event costs a third of a refusal.
+			if !c.isMuted && !c.admission.NeedsArrivals() {
+				c.isMuted = true
+				p.set.muteDescriptor(c.socket.descriptor)
+			}
 		}
 		p.mutex.Unlock()
 		if len(events) == maxEventCount {
@@ -220,6 +225,12 @@ func (p *poller) startRound() []*connection {
 		}
 		clear(p.round)
 		p.round = p.readQueue.popRound(p.round[:0], roundShare*runtime.GOMAXPROCS(0), now)
+		for _, c := range p.round {
+			if c.isMuted {
+				c.isMuted = false
+				p.set.unmuteDescriptor(c.socket.descriptor)
+			}
+		}
 		if len(p.round) > 0 {
 			return p.startWorkers(p.round)
 		}
