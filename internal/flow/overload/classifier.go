@@ -42,9 +42,6 @@ func (c *Classifier) ObserveArrival(delay time.Duration) {
 	}
 }
 
-// NeedsArrivals reports whether ObserveArrival can change anything before the next read.
-func (c *Classifier) NeedsArrivals() bool { return c.lateArrivalCount < minLateArrivalCount }
-
 func (c *Classifier) exceedsDepth(pendingCount int32) bool {
 	return pendingCount > max(c.depth+c.depth/4, 1)
 }

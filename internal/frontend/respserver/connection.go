@@ -84,8 +84,6 @@ type connection struct {
 	readableAt host.Time
 	// hasHungUp says that the poller has seen an error or the end of input, which no further event will report.
 	hasHungUp bool
-	// isMuted says that the poller gets no event for further input, until it reads the connection.
-	isMuted bool
 	// readsBeforePolling is the number of small reads after which the connection enters the poller.
 	readsBeforePolling int
 	// owner is that of accepted, whose memory a command then need not touch. isIdentified says that it has a user.

@@ -205,42 +205,23 @@ func (p *poller) startRound() []*connection {
 			return nil
 		}
 		now := p.server.service.ReadClock()
-		p.queueEvents(events, now)
+		p.mutex.Lock()
+		for _, event := range events {
+			p.connections[event.getDescriptor()].prefetchForQueue()
+		}
+		for _, event := range events {
+			c := p.connections[event.getDescriptor()]
+			c.hasHungUp = c.hasHungUp || event.isHangUp()
+			p.readQueue.pushConnection(c, now)
+		}
+		p.mutex.Unlock()
 		if len(events) == maxEventCount {
 			continue
 		}
-		if p.selectRound(now); len(p.round) > 0 {
+		clear(p.round)
+		p.round = p.readQueue.popRound(p.round[:0], roundShare*runtime.GOMAXPROCS(0), now)
+		if len(p.round) > 0 {
 			return p.startWorkers(p.round)
-		}
-	}
-}
-
-// queueEvents mutes a connection that has waited for long. In an overload, dozens of its requests arrive before it is
-// read, and each event costs about a third of a refusal.
-func (p *poller) queueEvents(events []pollEvent, now host.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, event := range events {
-		p.connections[event.getDescriptor()].prefetchForQueue()
-	}
-	for _, event := range events {
-		c := p.connections[event.getDescriptor()]
-		c.hasHungUp = c.hasHungUp || event.isHangUp()
-		p.readQueue.pushConnection(c, now)
-		if !c.isMuted && !c.admission.NeedsArrivals() {
-			c.isMuted = true
-			p.set.muteDescriptor(c.socket.descriptor)
-		}
-	}
-}
-
-func (p *poller) selectRound(now host.Time) {
-	clear(p.round)
-	p.round = p.readQueue.popRound(p.round[:0], roundShare*runtime.GOMAXPROCS(0), now)
-	for _, c := range p.round {
-		if c.isMuted {
-			c.isMuted = false
-			p.set.unmuteDescriptor(c.socket.descriptor)
 		}
 	}
 }

@@ -72,16 +72,8 @@ func (s *pollSet) addDescriptor(descriptor int) error {
 }
 
 // wakeDescriptor makes a member ready whenever it is writable too.
-func (s *pollSet) wakeDescriptor(descriptor int) { s.setEvents(descriptor, memberEvents|unix.EPOLLOUT) }
-
-// muteDescriptor ends a member's events for new input, but not those for its end. Like unmuteDescriptor, it undoes
-// wakeDescriptor, so the member must be read afterwards.
-func (s *pollSet) muteDescriptor(descriptor int) { s.setEvents(descriptor, memberEvents&^unix.EPOLLIN) }
-
-func (s *pollSet) unmuteDescriptor(descriptor int) { s.setEvents(descriptor, memberEvents) }
-
-func (s *pollSet) setEvents(descriptor int, events uint32) {
-	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+func (s *pollSet) wakeDescriptor(descriptor int) {
+	event := unix.EpollEvent{Events: memberEvents | unix.EPOLLOUT, Fd: int32(descriptor)}
 	_ = unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_MOD, descriptor, &event) // It cannot fail for a member.
 }
 

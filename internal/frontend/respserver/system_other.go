@@ -15,8 +15,6 @@ type pollSet struct{}
 func newPollSet() (*pollSet, error)                     { return nil, errors.ErrUnsupported }
 func (*pollSet) addDescriptor(int) error                { return errors.ErrUnsupported }
 func (*pollSet) wakeDescriptor(int)                     {}
-func (*pollSet) muteDescriptor(int)                     {}
-func (*pollSet) unmuteDescriptor(int)                   {}
 func (*pollSet) removeDescriptor(int)                   {}
 func (*pollSet) collectEvents(bool) ([]pollEvent, bool) { return nil, false }
 func (*pollSet) sleep(time.Duration)                    {}

@@ -88,9 +88,6 @@ func (a *Admission) ReleaseCall(call *gateway.Call) {
 // ObserveArrival calls overload.Classifier.ObserveArrival.
 func (a *Admission) ObserveArrival(delay time.Duration) { a.classifier.ObserveArrival(delay) }
 
-// NeedsArrivals calls overload.Classifier.NeedsArrivals.
-func (a *Admission) NeedsArrivals() bool { return a.classifier.NeedsArrivals() }
-
 // ObserveRead follows the calls of one read, with the arguments of overload.Classifier.ObserveRead.
 func (a *Admission) ObserveRead(wasDelayed, isDrained bool) {
 	a.classifier.ObserveRead(wasDelayed, isDrained)
