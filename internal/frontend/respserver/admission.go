@@ -20,9 +20,11 @@ import (
 const saturationPollInterval = 100 * time.Millisecond
 
 // mayHaveTimedOut reports whether the reader's error may be the close of a client that waits for no further reply.
-// One whose input ends directly after its last command has closed only its sending half, and still reads.
+// One whose input ends directly after its last command has closed only its sending half, and still reads. A server that
+// has stalled reads the command and the close together, so only the kernel knows the time between them.
 func (c *connection) mayHaveTimedOut(err error) bool {
-	return errors.Is(err, io.EOF) && c.service.ReadClock()-c.admission.GetLastCallTime() >= overload.MinClientTimeout
+	return errors.Is(err, io.EOF) && (c.service.ReadClock()-c.admission.GetLastCallTime() >= overload.MinClientTimeout ||
+		getCloseDelay(c.socket.descriptor) >= overload.MinClientTimeout)
 }
 
 // abandonCalls drops the connection's calls that have not been sent.
@@ -36,10 +38,11 @@ func (c *connection) endInput() {
 	if c.session.HasInputEnded.Swap(true) || c.admission.CountPending() == 0 {
 		return
 	}
-	endedAt := c.service.ReadClock()
+	endedAt, closeDelay := c.service.ReadClock(), getCloseDelay(c.socket.descriptor)
 	c.service.Post(func() {
 		oldest := c.pipeline.findUnansweredTicket()
 		if oldest != nil {
+			oldest.StartedAt = min(oldest.StartedAt, endedAt-closeDelay)
 			oldest.ObserveInputEnd(endedAt, c.admission.CountPending())
 		}
 	})

@@ -145,3 +145,13 @@ func hasPeerClosed(descriptor int) bool {
 		}
 	}
 }
+
+// getCloseDelay returns the time between the arrivals of the last input and of the peer's close, which the kernel records
+// as an acknowledgment. It returns 0 if that is unknown, as after any later output, which the peer acknowledges too.
+func getCloseDelay(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Last_data_sent < info.Last_data_recv {
+		return 0
+	}
+	return max(time.Duration(info.Last_data_recv)-time.Duration(info.Last_ack_recv), 0) * time.Millisecond
+}

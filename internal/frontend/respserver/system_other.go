@@ -38,3 +38,6 @@ func hasPeerClosed(descriptor int) bool {
 	count, _, err := unix.Recvfrom(descriptor, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
 	return (err == nil && count == 0) || errors.Is(err, unix.ECONNRESET)
 }
+
+// getCloseDelay returns 0, which means unknown.
+func getCloseDelay(int) time.Duration { return 0 }
