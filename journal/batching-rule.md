@@ -83,6 +83,23 @@ The interval halves in 1.7 s once the pressure has gone; other values were not t
 
 The p99 with 200 routers was six times that with ten, and is now 1.3 to 1.5 times. The aim was 1.2. The first run of each pair follows the preload at once. Each of the 200 routers had `GOMAXPROCS=2`.
 
+On the code of 0.5.0, the two counts alternated on one cluster for 8 s each, at the same load. The nodes and the generator had cores 0 to 15 of a machine with at most 0.6% steal, and the routers the others.
+
+```sh
+RATE=30000 CONNECTION_COUNT=20000 KEY_COUNT=100000 CONNECT_SECONDS=7 DURATION_SECONDS=8 ROUTER_COUNT="10 200 10 200 10 200" \
+  taskset -c 0-15 run-routers.sh /dev/shm/r plain "GOMAXPROCS=2 taskset -c 16-31 quorate"
+```
+
+| Routers | p50 | p99 | Leader, µs per write | Routers, µs per write |
+|---|---|---|---|---|
+| 10 | 3.3, 2.9, 2.8 | 11.5, 8.3, 7.5 | 114, 110, 110 | 112, 112, 109 |
+| 200 | 3.6, 2.8, 3.0 | 12.7, 9.9, 9.9 | 152, 150, 152 | 324, 320, 319 |
+
+The pairs' ratios are 1.10, 1.19 and 1.32. The leader's 41 µs more fit a read and a write of a link for each request, since a router with 150 writes a second has nothing to batch. It delays little: `network`, `leader_inbox` and `prefetch`
+together rose by 0.10 to 0.14 ms, and the waits for the replicas by 0.3 to 0.7 ms. Nothing was changed, because only a batch interval would remove that cost, and the leader already asks for one when it lacks capacity.
+
+200 routers cannot share three cores with the nodes. At 1,000 writes/s they took 2.8 of them, mostly in timers while their calls waited, left the leader 0.1, and nothing was served.
+
 ## The windows stay
 
 Credits let a user have 200 ms of work in flight, while the pipeline window and the large window bound the work that another client finds ahead of it.

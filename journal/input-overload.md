@@ -86,3 +86,56 @@ The final build, 29655544, on a quiet machine with five cores for the generators
 | Pools of 50 | Final | 27 | 131 | 6.1 | 224 |
 
 So the targets of 90%, 3 s and 500 MiB are missed by one run with TLS, and by the pools' recovery. A pool also has its own queue, of up to 3.5 s, to work off. One shape seemed to have become worse, but has not at equal load: see [F464](bugs/f464-short-timeouts-at-a-node.md).
+
+## One write for a connection's refusals
+
+**Problem.** The faster the machine, the more the goodput fell. On a quiet one with a capacity of 37,000 to 38,000, `run-burst.sh` gave 86% without TLS and 41% with it. No client timed out, so neither handshakes nor
+abandoned requests were the cause. In a profile with TLS, refusals' writes had 22% of the router's samples, reads 16%, decryption 8%, events 8%, and the refusals themselves 4%.
+
+The design assumes one write for each connection and second. But a router reads into 8 KiB, and wrote its refusals after each buffer: once for seven requests ([F790](bugs/f790-router-writes-refusals-separately.md)).
+
+| Option | Gain by itself | Verdict |
+|---|---|---|
+| Read input that has waited for 10 ms into a node's buffer of 128 KiB, with at most 32 in use | At 65,000 requests a second on 1,600 connections, 24,100 writes in 3 s became 4,300 | Chosen |
+| Also remove a connection's input from the epoll events once the classifier has seen two late arrivals, until it is read | The start of a round took 5.9% of the router's samples instead of 9.1%, in one run each. Goodput at equal load was within the noise | Removed again; the commit "Take no events for a connection that waits in an overload" has it |
+| Read ahead by 64 KiB under TLS | At most 3%, by the profile | Not built: each reader that waits could keep that buffer |
+
+Five times each run's own capacity for 30 s, with one core for the router, three for the nodes and six for the generator. Three runs shared a 32-core machine at a time. Every run is listed, as goodput in % with the capacity in 1,000/s.
+Those marked * had 10% steal, and the others at most 1%. Those marked † ran on another machine.
+
+| Router | With TLS and a login | Without |
+|---|---|---|
+| Before | 41† (37), 89* (24), 53 (33) | 86† (38) |
+| **Large buffers** | 110* (25), 120 (29), 133 (28) | 164 (33) |
+| Also without the events | 139* (23), 171 (23), 134 (29) | 167 (31), 112 (42), 121 (40) |
+
+Every run recovered within 1 s, and no router exceeded 440 MiB. The capacity's measurement is noisy, and it sets the load. So successes are the better comparison: with TLS, 22,000/s of 121,000 and 17,000 of 163,000 before,
+and 28,000 of 127,000, 37,000 of 140,000 and 34,000 of 143,000 afterwards. **No run with TLS and the change was offered 186,000/s,** as the worst one before it was. It may still miss 90% there, because each request must be copied and decrypted.
+
+Pools of 50† had a goodput of 115%, no reconnection, and 95% successes from the first second after the burst. Their p99 was above 0.5 s for 6.6 s, which is [their own queue](bugs/f69-overload-sustains-itself.md).
+
+## Timeouts that a stalled server has missed
+
+**Problem.** A close that directly follows a request is a half-close, whose client still reads. The server measured that interval by its own reads. After a stall of its own it reads both at once, so it took every timeout for a
+half-close ([F791](bugs/f791-stalled-server-misses-timeouts.md)). It then ran all those requests ahead of the live ones, and paced no connection until further clients had timed out.
+
+**Choice.** `TCP_INFO` has the ages of the last input and of the last acknowledgment, and a FIN counts as one. Their difference is the client's wait, unless the server has sent anything since. It costs a system call or two for each closed connection.
+Under TLS, a closing alert is input, so this finds only clients that send none. A router does not need it when the nodes stall, because it keeps reading.
+
+F69's case at a node, `check-overload direct 2000 250ms 3000 --extra-puts 127`, with the capacity fixed at 2,200. Alternated on three cores of a shared machine, with up to 4% steal:
+
+| | Successes, %: median; range | Recovery of each run, s |
+|---|---|---|
+| Before | 93.0; 83.0 to 98.8 | 3, 4, 4, 1, 4, 5, 6, 3, 4, 3, 2, none |
+| A prototype | 97.3; 81.9 to 98.6 | 2, 5, 1, 1, 2, 2, 1, 2, 2, 4, 5 |
+| Before, later | 95.1; 82.9 to 97.5 | 5, 2, 3, 3, 3, 2, 2, 3 |
+| **The final form** | 97.3; 91.3 to 98.6 | None, 2, 1, 2, 3, 2, 4, 3 |
+
+It about halves the failures. The gain in recovery is within the noise, and nearly all connections still reconnect.
+
+**A wrong guess: more turns for connections without TLS.** Such a connection costs about 0.22 ms, a quarter of one with TLS, and in one run an operation waited 10 s for its connection's turn. Two runs with four times the turns looked better.
+But in nine runs each on a quiet machine, with capacities of 2,550 to 3,080, the median successes were 74%, 83% and 78% with one, two and four times the turns, and only the round mattered: 44 to 61%, 70 to 84% and 87 to 98%.
+With 16 times, none of three runs recovered. 4,000 connections a second then take 90% of the core, and every refusal comes too late.
+
+**That case is not only a recovery.** With ten runs at once on such a machine, five controls without any stall also had only 54 to 72% successes, against 52 to 68% with the stall. So there, 70% of the capacity of 3 s was no load that the one core sustained
+within 250 ms. The cause was not examined.

@@ -88,6 +88,9 @@ The longest gap between two writes, at 300 writes/s through two routers, with 1,
 
 In the runs with 1,000 users, the first two cases had only about 480 and 950 of them logged in. A first login takes one bcrypt, and a node computes one at a time, so all 1,000 took 90 s.
 
+`run-scale.sh idle catalog` repeats both on the code of 0.5.0, with everything on three cores and 2 to 3% steal, and with all users logged in. Three samples each, on one cluster: with 200 by 20 the idle leader used 0.11, 0.12 and 0.14 cores.
+The gaps were 23, 20 and 26 ms without an event, 28, 30 and 27 at a new table, and 56, 55 and 74 at a switchover. No write failed.
+
 A restart of all nine nodes, at 300 writes/s. The second row is the gain of shared links alone, and is what a cluster gets before `finalize`.
 
 | | Failed writes | Longest gap |

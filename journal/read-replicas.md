@@ -98,6 +98,19 @@ With that correction, at fe894022 and 90,000 writes/s, the two cases alternated 
 
 The median p99 still doubles, and only one run came near. The leader took 2.3 to 2.8 cores with them and 2.2 to 2.8 without, so it does no more work. 21 more stores on the same machine are the likely cause, which only separate machines could show.
 
+Two controls then separated the cluster's cost from the machine's. One read replica takes the same feed from the voters as 21. And an unrelated cluster with 18 read replicas and the same load uses the other cores as they do, without any contact.
+Two rounds of 8 s at 90,000 writes/s, without steal:
+
+| | p50; p99, ms | Strict, % | Leader's cores | Busiest other voter's cores |
+|---|---|---|---|---|
+| No read replicas | 3.6; 12.2 and 3.5; 10.8 | 100, 100 | 2.77, 2.80 | 0.88, 0.87 |
+| One | 3.8; 10.6 and 3.5; 10.0 | 100, 100 | 2.79, 2.81 | 0.93, 0.91 |
+| 21, three paused | 7.3; **36.9** and 4.6; 13.3 | **99.04**, 100 | 2.67, 2.83 | 1.07, 0.94 |
+| None, beside the unrelated cluster | 4.9; 13.6 and 5.1; 14.2 | 100, 100 | 2.74, 2.75 | 0.93, 0.95 |
+
+So the feed costs one voter about 0.04 cores, the leader nothing, and the writes no latency. The unrelated cluster slows the writes as much as the second run with 21, although no core is shared.
+**The first run with 21 is not explained by either control.** All eight other voters used about 19% more CPU time in it, not only the one that feeds, and the machine had 23 busy cores instead of 19. That suggests the machine too, but does not prove it.
+
 Bounded-staleness reads, three runs, in 1,000 a second:
 
 | Read replicas | 1 | 2 | 4 | 8 | 16 |

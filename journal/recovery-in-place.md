@@ -38,3 +38,5 @@ From the stop of three read replicas to the first acknowledged write, by a scrip
 
 Each is one run, and no node copied a checkpoint. No step reads rows. Each store is opened three times, which loads its manifest and its recent request IDs, and the holder applies the log that it had not flushed.
 A larger store was not measured.
+
+On the code of 0.5.0, `run-scale.sh recover` took 6.5, 6.1 and 6.6 s from the SIGKILL of all nodes to the first write, with 1 million rows of 1 KB, on three cores with under 1% steal.

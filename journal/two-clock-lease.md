@@ -36,6 +36,7 @@ Nine nodes and a witness, 30 ms between groups, and one client on the leader, in
 | The same runs' medians | 44, 43 | 6.9, 25, 19, 17, 15 | 49, 39 | 1.5, 5.5, 5.8, 6.1, 3.6 |
 
 At a load of 44, six further runs of `group_strict` with `trust_clocks` had medians of 3.2, 5.4, 3.0, 3.4, 7.2 and 3.2 ms.
+On the code of 0.5.0, `run-scale.sh distance` offers 100 writes/s. On three cores with 12% steal, its medians were 3.6, 3.6 and 4.0 ms with `trust_clocks`, and 35, 37 and 37 without.
 
 In the simulator the medians with `trust_clocks` are the same at 80, 120 and 180 ms. An idle leader's last reading of a member is a heartbeat interval older than the heartbeat, so at 120 ms, 8 of 100 isolated requests waited for the majority.
 

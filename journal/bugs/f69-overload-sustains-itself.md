@@ -27,7 +27,7 @@ Those marked * were on a machine with 50% steal, and before the pacing.
 | go-redis, large transactions at a node | 1 | 9*, 1 |
 
 **Still open.** With go-redis, 6,000 TLS connections recover no sooner than before, although at a load that is a fifth to two fifths higher, since the measured capacity rose. One core opens 1,200 connections a second, and the
-load leaves it 30%, so they cannot all return within 5 s. Only answering before the first timeout would avoid the handshakes, and no protocol tells the server that timeout. The third row is open too, and [F464](f464-short-timeouts-at-a-node.md) has its measurements.
+load leaves it 30%, so they cannot all return within 5 s. Only answering before the first timeout would avoid the handshakes, and no protocol tells the server that timeout. The third row is open too, and [F464](f464-short-timeouts-at-a-node.md) has its measurements. [F791](f791-stalled-server-misses-timeouts.md) has since halved its failures, and 6 of 8 runs at a fixed load recovered within 3 s.
 
 **Test.** The third row is the expected failure of `tests/knownbugs/run`. The first no longer shows the bug, and depends on the machine's speed, so it is a benchmark now. The regression tests are those of [F310](f310-overload-stops-all-writes.md).
 
