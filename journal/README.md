@@ -148,6 +148,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [One memory budget](memory-budget.md) | Fixed shares and a gauge; two floods that still killed nodes; the index at 2 billion keys; the rebuild's rate |
 | [Large data after the budget](large-data-after-the-budget.md) | Small nodes lack room for a complete index, and that limits their rate |
 | [Indexes for ten times the memory](dense-indexes.md) | 13.5 bytes a row; the bottlenecks after that; the largest store that has run |
+| [Maintenance of a large store](large-maintenance.md) | The readahead behind a rebuild's tail; scans that are bound by the CPU; where a write's bytes go |
 | [Replica reads](replica-reads.md) | The leader named its cold keys, each to one replica; why the value log has replaced that |
 | [Rebuild](rebuild.md) | Four connections, files kept across checkpoints, and why there is one source |
 | [A rebuild that ends caught up](rebuild-convergence.md) | Two holders of the log, a busy source, and key ranges from several replicas |

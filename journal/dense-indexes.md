@@ -80,7 +80,7 @@ At those rates, 2 billion keys take about 7 minutes on an idle node, and 26 on a
 
 - **A rebuild's tail is the source's disk, not its garbage.** The source above was the leader, and read 418 MB/s from a device that sustains 400 to 540, with 15 reads in its queue. `majority` took 25 ms of the slowest 1%, and it collected garbage 0.4 times a second.
   From a replica on tmpfs with 700 MiB, a copy of 12.5 GB raised the p99 of a typical second from 14 to 17 ms; its rate was not recorded. So I did not reuse the chunks, which would need an exception to the rule that a sent buffer never changes.
-  Only the check of a file is paced, and the reads of chunks can run ahead of it. Making them wait for it would trade rate for latency on such a disk, and is the next thing to try.
+  Only the check of a file is paced, and the reads of chunks can run ahead of it. Making them wait for it would trade rate for latency on such a disk, and was to be tried next. [The cause was the readahead](large-maintenance.md).
 - **A node of 700 MiB is limited by its heap.** The leader allocated 3.3 KB for each write, with 30 to 50 MB of room between two collections. Small data stopped at 165,000 writes/s in the same memory.
 - **A search of Pebble costs 90 to 300 µs with 16 sorted runs and a small block cache,** so a leader without any index is limited by CPU: to 42,000 writes/s in 700 MiB, and to at least 90,000 in 4,800.
 - **`verify` and a backup each scan on one goroutine.** At the rates above, 2 billion bookings take 1.5 to 3 hours each. Several ranges at once would need a scan cache for each, and a digest that does not depend on the order.

@@ -9,7 +9,7 @@ import (
 
 // A scan spends three quarters of its time on its records, mostly in the kernel. A scan whose result depends on the order of
 // the rows cannot be split into key ranges. So it splits each batch by ID instead, which keeps a sorted run, and its slot in
-// the scan cache, with one goroutine. See journal/value-log-scans.md.
+// the scan cache, with one goroutine. See journal/large-maintenance.md.
 
 // parallelScan is the memory of one call of ScanRecordsInParallel.
 type parallelScan struct {
