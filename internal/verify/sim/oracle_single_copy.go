@@ -90,13 +90,18 @@ func (o *oracle) mayHaveDiverged(n *node) bool {
 }
 
 // restoreRevertedFrames follows the opening of n's store, which may be of a later image than the one that replaced it.
+// As in observeApply, the copy of a node outside the log grants does not return a frame to the cluster.
 func (o *oracle) restoreRevertedFrames(n *node, applied api.Position) {
 	slices.SortFunc(o.revertedFrames, func(a, b *loggedFrame) int { return cmp.Compare(a.first.Index, b.first.Index) })
 	for _, frame := range o.revertedFrames {
 		isStored := frame.first.Index <= applied.Index && o.state.History.Contains(applied)
-		if isStored && o.appliedFrames[frame.first.Index] == nil && o.state.History.Contains(frame.first) {
+		switch {
+		case !isStored || o.appliedFrames[frame.first.Index] != nil || !o.state.History.Contains(frame.first):
+		case o.isInLogGrant(n):
 			o.appliedFrames[frame.first.Index] = frame
 			o.recordApply(n, frame)
+		default:
+			o.recordDivergence(frame, newNodeSet(n))
 		}
 	}
 }

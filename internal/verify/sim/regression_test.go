@@ -154,3 +154,11 @@ func TestFinalRequestsWaitForGateway(t *testing.T) {
 	s.requireAnswers(s.structureVersion, []api.Request{newWrite("majority", newPut("bookings", "k", "1"))})
 	require.NotEmpty(t, s.oracle.calls)
 }
+
+// A read replica restarts with a frame that the rollback of its sole holder has destroyed, and must set its files aside.
+func TestSeedInWhichAReadReplicaRestartsWithADestroyedFrame(t *testing.T) {
+	t.Parallel()
+	result := RunSeed(1010022082, nil)
+	require.Nil(t, result.Failure)
+	require.Equal(t, 1, result.EventCounts["history_diverged"])
+}

@@ -1,0 +1,13 @@
+# F860: the oracle took a read replica's copy for the return of a destroyed frame
+
+Fixed. It was an error of the simulator, and not of the product.
+
+**Found by** simulator seed 1010022082, as a violation of the order of apply.
+
+**Cause.** One of two data nodes led alone, applied a frame, sent it to a read replica, and was then rolled back to an image without it. That is [a limit of the fault model](../../docs/guide/guarantees.md#a-recent-disk-image-looks-like-a-crash),
+so the oracle reverted the frame. The read replica restarted with it, and the oracle counted it as applied again, as it does if the holder returns with a later image. The next epoch then reused its index.
+The read replica noticed that its history had diverged, and set its files aside, as it must.
+
+**Fix.** Only a node of a log grant returns a frame to the cluster. Any other has diverged, which is how the oracle already treated a node that applies such a frame after the rollback. Its final state is still compared with the cluster's.
+
+**Test.** `TestSeedInWhichAReadReplicaRestartsWithADestroyedFrame`.
