@@ -217,7 +217,7 @@ Their stalls come at exponential intervals unless a row says "exactly". The firs
 | Sawtooth | 21.2; 23 | 0.7; 3; 3 | 0.7; 3; 3 | 0.7; 3; 3 |
 | Two replicas at random | 71.0; 22 | 1.3; 5; 5 | 1.2; 5; 5 | 0.9; 3; 3 |
 
-**The bold cells are the price.** Faults of different replicas, more than twice a minute, now keep a scope degraded, which is what a limit for the scope means. The zone with the worst of both has moved to one replica that stalls for about 5% of the time.
+**The bold cells are the price.** Faults of different replicas, more than twice a minute, now keep a scope degraded, which is what a limit for the scope means. [F830](bugs/f830-limit-holds-a-scope-too-long.md) later raised the 4.3 to 34. The zone with the worst of both has moved to one replica that stalls for about 5% of the time.
 An update of six scopes takes 2.4 to 2.8 µs, against 1.9 to 2.3, in two alternated runs.
 
 ### Real processes

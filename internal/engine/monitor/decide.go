@@ -85,7 +85,7 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 		nodes := definition.Rule.GetNodes()
 		if i < state.OperatorStep {
 			// A fault during an operator's degrade causes no transition, so the next one is no repetition.
-			step.holds.faultAt = 0
+			step.holds.recursUntil = 0
 		}
 		if m.options.Policy == PolicyPredictive {
 			m.updateSkipped(now, elapsed, step, definition, fallbackWait)

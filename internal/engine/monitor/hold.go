@@ -21,8 +21,10 @@ const (
 // restore limits the transitions. The price is the strict receipts between the faults.
 type holds struct {
 	endsAt [api.MaxMembers]host.Time
-	// faultAt is the last moment at which a fault degraded the step, or 0. A fault before joinsUntil continues that one.
-	faultAt, joinsUntil host.Time
+	// A fault before joinsUntil continues the last one that degraded the step, and one before recursUntil repeats it.
+	joinsUntil, recursUntil host.Time
+	// isRecurring says that the last one was a repetition.
+	isRecurring bool
 	// repeatsUntil is the end of the holds that are due to a repeated fault or to the transitionLimit.
 	repeatsUntil host.Time
 }
@@ -32,13 +34,16 @@ func (h *holds) isActive(now host.Time, node api.NodeID) bool { return now < h.e
 func (h *holds) isRepeated(now host.Time) bool { return now < h.repeatsUntil }
 
 // recordFault holds node for minDuration. It holds it for repeatedHold if the step's previous fault, or the hold for a
-// repeated one, has ended within that time. Only a fault that degrades the step counts toward a repetition.
+// repeated one, has ended within that time. Only a fault that degrades the step counts toward a repetition. A hold of the
+// transitionLimit does not count, or the faults that it covers would renew it for as long as they come.
 func (h *holds) recordFault(now host.Time, node api.NodeID, minDuration time.Duration, degradesStep bool) {
 	if degradesStep {
-		if h.faultAt != 0 && now-max(h.faultAt, h.repeatsUntil) < repeatedHold && (now >= h.joinsUntil || h.isRepeated(now)) {
+		h.isRecurring = now < h.recursUntil && (now >= h.joinsUntil || h.isRecurring)
+		h.recursUntil = now + repeatedHold
+		if h.isRecurring {
 			h.repeatUntil(now+repeatedHold, api.NodeSet(0).With(node))
+			h.recursUntil += repeatedHold
 		}
-		h.faultAt = now
 		h.joinsUntil = max(h.joinsUntil, now+max(minDuration, firstHold))
 	}
 	h.endsAt[node] = max(h.endsAt[node], now+minDuration)
@@ -54,15 +59,15 @@ func (h *holds) repeatUntil(endsAt host.Time, nodes api.NodeSet) {
 
 // inherit continues a previous leader's holds, of which only the end is known.
 func (h *holds) inherit(now, endsAt host.Time, nodes api.NodeSet) {
-	h.faultAt = now
 	h.repeatUntil(min(endsAt, now+flapWindow), nodes)
+	h.recursUntil = h.repeatsUntil + repeatedHold
 }
 
 // transitionLimit delays a scope's restores, whichever replicas cause its degrades.
 type transitionLimit struct {
 	// times holds the last transitions, newest first, and 0 for none.
-	times [maxTransitionCount]host.Time
-	// isReached says that the limit has delayed the last restore.
+	times [maxTransitionCount + 1]host.Time
+	// isReached says that a degrade has exceeded the limit, which has delayed every restore since.
 	isReached bool
 }
 
@@ -79,6 +84,7 @@ func (l *transitionLimit) planRestore(now host.Time) (restoreAt host.Time, isDel
 	if l.isReached {
 		oldest = l.times[maxTransitionCount-2]
 	}
-	l.isReached = oldest != 0 && now < oldest+flapWindow
-	return oldest + flapWindow, l.isReached
+	isRecent := func(at host.Time) bool { return at != 0 && now < at+flapWindow }
+	l.isReached = isRecent(oldest) && (l.isReached || isRecent(l.times[maxTransitionCount]))
+	return oldest + flapWindow, isRecent(oldest)
 }

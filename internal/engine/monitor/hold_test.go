@@ -33,7 +33,7 @@ func TestStallsOfOneReplicaCauseFewTransitionsAtEveryPeriod(t *testing.T) {
 				for count := 0; tr.elapsed < 4*time.Minute; count++ {
 					tr.advanceTime(periods[count%len(periods)], tr.pauseNodes(1<<faultyNode, stall))
 				}
-				tr.advanceTime(flapWindow, setFaultyLatency(0))
+				tr.advanceTime(30*second, setFaultyLatency(0))
 				assert.Zero(t, tr.state.Step)
 				times := tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()
 				// No rule can prevent the third degrade without a hold after two stalls that may be chance.
@@ -228,6 +228,23 @@ func TestFirstHoldOfRecurringStallsIsNoRepeatedFault(t *testing.T) {
 	assert.Equal(t, 1, tr.state.Step)
 	assert.NotContains(t, tr.events[0].Detail, "repeated")
 	assert.Zero(t, tr.monitor.GetHold())
+}
+
+// See journal/bugs/f830-limit-holds-a-scope-too-long.md.
+func TestTransitionLimitLeavesTheStrictTimeThatItAllows(t *testing.T) {
+	const faultDuration = 2 * time.Second
+	for interval, minStrictPercent := range map[time.Duration]float64{15 * time.Second: 30, 20 * time.Second: 40, 31 * time.Second: 90} {
+		t.Run(interval.String(), func(t *testing.T) {
+			t.Parallel()
+			tr := newHealthyTrace(t, strictText)
+			tr.appendInterval = 5 * ms
+			for count := 0; tr.elapsed < 10*time.Minute; count++ {
+				tr.advanceTime(interval, tr.pauseNodes(1<<(1+count%(nodeCount-1)), faultDuration))
+			}
+			assert.Greater(t, 100-100*tr.degradedTime.Seconds()/tr.elapsed.Seconds(), minStrictPercent)
+			assert.LessOrEqual(t, tr.state.TransitionCount, uint64(maxTransitionCount*tr.elapsed/flapWindow)+1)
+		})
+	}
 }
 
 func TestFailedReplicaThatAStepToleratesProlongsNoHold(t *testing.T) {
