@@ -152,3 +152,8 @@ The window therefore exceeds the gap by about 200 ms here, against 70 on one mac
 
 To let a write wait for the leader's budget instead of refusing it was considered again, and not built. The credits already close as that budget fills. The episodes of the long run lacked about 14% of the rate for 5 and 10 s,
 and a router sheds an open loop once its backlog is a second long. So by calculation it would have spared the shorter episode and part of the longer, at the price of one user's full share delaying a router's other users.
+
+## Thirty data nodes and 200 routers
+
+**Question for separate machines.** Do the leader's links carry 90,000 writes/s to 29 replicas and from 200 routers, and what do those routers add to the p99? One machine lacks the cores for 30 nodes at that rate.
+The smallest set has 30 data machines, a witness and ten for the clients. Only the leader's group needs 8 cores.
