@@ -58,6 +58,58 @@ Separate machines do not share that cost. There the limit is the leader's loop.
 That run shared four overloaded cores, so only its counts mean anything. 9,000 cold queries a second would need about 200,000 reads a second from one disk. Two redesigns would remove that, and neither is built:
 linearizable queries on replicas at the leader's read index, which divides the reads by nine, or a covering index, which makes a page sequential and every patch more expensive.
 
+## The store's path, which nine nodes pay
+
+A node spent 8.7 µs of each write in its store, in a profile of 190 s with two nodes at a reduced rate. The flush interval was 60 s, so that the write buffers filled as they do at 90,000/s.
+That is 78 µs on nine nodes, and the largest cost that one change can reach. I had expected compactions to lead it. They had 0.5 µs in that profile, and 1.3 in a benchmark of 8 million writes. The largest part was the drain's encoding, with 2.2.
+
+```sh
+TMPDIR=/dev/shm go test ./internal/storage/kvstore -run '^$' -bench Store/documents -benchtime 1x -group 100
+```
+
+That benchmark applies the workload's rows and index entries to one store. The figures are CPU seconds for 1 million inserts and 4 million writes, from `perf`, on four cores of a shared machine.
+The speed of those cores varies by a fifth, so each is scaled to 15 s of the benchmark's unchanged generator.
+
+| Step, each on top of the previous | Encoding | Sort | `Apply` |
+|---|---|---|---|
+| Before; five runs | 8.7 to 10.0 | 3.7 to 4.2 | 7.4 to 8.3 |
+| A value below 64 bytes follows its key in the write buffer; two runs | 5.4, 5.6 | 4.1, 4.2 | 7.9, 8.0 |
+| The drain skips the record index and the row cache for a table that neither holds, and the sort breaks ties by abbreviations; three runs | **3.0 to 3.2** | **3.1 to 3.5** | 7.5 to 8.2 |
+| The writer also prefetches a key's slot in the hash index when it adds the record; two runs. Lost | 3.0, 3.1 | 3.3, 3.5 | 10.6, 10.9 |
+
+The first step's gain was a missing prefetch: a drain that writes pointers loads no values ahead, but an index entry has six bytes of version. The last step lost, presumably because a prefetch waits for its page walk, and only a batch of them overlaps those.
+The whole store took 5.8, 5.9 and 6.1 µs a write, against 6.5, 6.2 and 7.7 in alternating runs. The main job's mix stayed within its noise: 2.4, 3.0 and 2.7 against 2.5, 2.4 and 3.0.
+
+A router now decompresses a page into its encoder's buffer, instead of allocating each row. The decoding fell from 18.2% to 15.2% of its profile, in one run each.
+
+Together these remove about 12 of the 272 µs. What remains has no single owner:
+
+| Part | µs per write, at a reduced rate | Why it stays |
+|---|---|---|
+| The leader's reads of a query's rows | 12.7, or **5.7 with `row_cache = "1GiB"`**, in one run each | 1 million bookings exceed the default cache, so many rows cost a `pread`. The default was not raised: its effect on the main job, which would touch that memory too, was not measured |
+| Its seeks | 8 to 12 | Pebble opens an iterator in each sublevel of L0. A prefix filter would change the stored format |
+| Its edits | 10 to 12 | 40% is Zstandard and 15% validation. No other function has a tenth |
+| Its loop | About 10 | Sequencing is 60% of it, and nothing below that has more than a tenth |
+| The routers' decompression | 9 | Two rows for each write |
+| Pebble's flush on nine nodes | 11 | The writer of its columnar blocks |
+
+## Large data
+
+`WORKLOAD=documents KEY_COUNT=4000000 run-large.sh` gives each of three nodes 5.2 GB of store in 700 MiB. These runs shared four cores with the router and the generator, and include a switchover.
+
+| Offered | Result |
+|---|---|
+| The preload | 4 million bookings and 4 million shipments in 267 s |
+| 5,000/s | All served. p50 8.7 ms; p99 74 |
+| The same with `block_cache = "96MiB"` | All served. p50 11.6; p99 55. The seeks cost 21 µs a write instead of 23 |
+| 8,000/s, before the changes above | 7,800/s served. The cores were full |
+| 30,000/s, before them too | 8,400/s served, and the rest refused. No node was killed, and the highest sample of memory was 515 MiB |
+
+I looked for three cliffs, and found none of them. Index entries take no memory outside the budget. The filter answers the probes of the unique index, and the remaining ones took 0.6% of the leader. Overload ends in refusals.
+
+**The limit is the queries.** They took 46% of the leader, or 900 µs each: 530 for the rows and 330 for the seek in 12 to 16 levels. The leader made 43 read calls and read 116 KB from its disk for each query, counting all of its other reads.
+At 9,000 queries a second that is 8 cores and about 1 GB/s of random reads. No small change removes it; the two redesigns above would.
+
 ## Peers
 
 `tools/peerbench` ran the same mix and indexes on nine nodes of each database, under a majority with fsync, on the machine's one disk: 200,000 bookings, a closed loop, 6 s for each run. Every read and the final state were checked, and no run had an error.
