@@ -39,7 +39,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Waiting writes](waiting-writes.md) | Intents, so that one slow rule does not stop apply |
 | [Patches and conditions](documents.md) | Edits that are pure functions of a row's bytes; reservations for large rows; what a hot row costs |
 | [Secondary indexes](indexes.md) | An internal table in the row's entry; a build's progress as a row; how a query reads one state |
-| [The speed of the documents workload](documents-speed.md) | Where its time goes, an order for each table, the overlay's index entries, and the comparison with PostgreSQL and MongoDB |
+| [The speed of the documents workload](documents-speed.md) | Where its time goes, an order for each table, the overlay's index entries, the drain's cache misses, large data, and the comparison with PostgreSQL and MongoDB |
 | [Uniqueness during a rebuild](unique-index-rebuild.md) | The old index stays as a superset of the values in use, so that new values need not wait for the build |
 | [Snapshots](snapshots.md) | A log entry that every node keeps; why the applied state alone is not serializable |
 | [PGD's rules](pgd-rules.md) | A commit kind selects the dialect |

@@ -27,7 +27,7 @@ The stage `prefetch` had 31 ms because it includes a batch's wait for the loop, 
 | The write buffer sorts each table by itself. Index entries enter a tree with inline prefixes only for a query. Batched reads and the join prefetch their cache lines | 77,700 | 9.3 | 288 |
 | A query scans an array of prefixes instead. The row filter omits non-unique indexes. The census skips them, and the main job's own gains are included | 84,500 | 9.7 | 272 |
 
-**The target is missed.** At 70,000/s the last step served everything, with a median of 4.9 ms and a p99 of 32. Two later changes, the denser array and the kept orders, have not been run at this size.
+**That missed the target;** [the last runs](#the-result) follow below. At 70,000/s the last step served everything, with a median of 4.9 ms and a p99 of 32. Two later changes, the denser array and the kept orders, have not been run at this size.
 The changes were not run one by one, but the profiles separate them.
 
 | Change | Its own effect |
@@ -61,7 +61,7 @@ linearizable queries on replicas at the leader's read index, which divides the r
 ## The store's path, which nine nodes pay
 
 A node spent 8.7 µs of each write in its store, in a profile of 190 s with two nodes at a reduced rate. The flush interval was 60 s, so that the write buffers filled as they do at 90,000/s.
-That is 78 µs on nine nodes, and the largest cost that one change can reach. I had expected compactions to lead it. They had 0.5 µs in that profile, and 1.3 in a benchmark of 8 million writes. The largest part was the drain's encoding, with 2.2.
+That is 78 µs on nine nodes, and the largest cost that one change can reach. I had expected compactions to lead it. They had 0.5 µs in that profile, and 1.4 in a benchmark of 8 million writes. The largest part was the drain's encoding, with 2.2.
 
 ```sh
 TMPDIR=/dev/shm go test ./internal/storage/kvstore -run '^$' -bench Store/documents -benchtime 1x -group 100
@@ -82,14 +82,14 @@ The whole store took 5.8, 5.9 and 6.1 µs a write, against 6.5, 6.2 and 7.7 in a
 
 A router now decompresses a page into its encoder's buffer, instead of allocating each row. The decoding fell from 18.2% to 15.2% of its profile, in one run each.
 
-Together these remove about 12 of the 272 µs. What remains has no single owner:
+By the profiles, these remove about 11 µs of each write on nine nodes. [The runs of the whole cluster](#the-result) vary by more than that. What remains has no single owner:
 
 | Part | µs per write, at a reduced rate | Why it stays |
 |---|---|---|
 | The leader's reads of a query's rows | 12.7, or **5.7 with `row_cache = "1GiB"`**, in one run each | 1 million bookings exceed the default cache, so many rows cost a `pread`. The default was not raised: its effect on the main job, which would touch that memory too, was not measured |
 | Its seeks | 8 to 12 | Pebble opens an iterator in each sublevel of L0. A prefix filter would change the stored format |
-| Its edits | 10 to 12 | 40% is Zstandard and 15% validation. No other function has a tenth |
-| Its loop | About 10 | Sequencing is 60% of it, and nothing below that has more than a tenth |
+| Its edits | 10 to 12 | 40% is Zstandard and 15% validation. No other function has more than a tenth |
+| Its loop | About 10 | Sequencing is 60% of it, and no single function stands out |
 | The routers' decompression | 9 | Two rows for each write |
 | Pebble's flush on nine nodes | 11 | The writer of its columnar blocks |
 
@@ -105,10 +105,39 @@ Together these remove about 12 of the 272 µs. What remains has no single owner:
 | 8,000/s, before the changes above | 7,800/s served. The cores were full |
 | 30,000/s, before them too | 8,400/s served, and the rest refused. No node was killed, and the highest sample of memory was 515 MiB |
 
-I looked for three cliffs, and found none of them. Index entries take no memory outside the budget. The filter answers the probes of the unique index, and the remaining ones took 0.6% of the leader. Overload ends in refusals.
+I looked for three cliffs, and found none of them. Index entries take no memory outside the budget. The filter answers the probes of the unique index, and the remaining ones took at most 2% of the leader. Overload ends in refusals.
 
-**The limit is the queries.** They took 46% of the leader, or 900 µs each: 530 for the rows and 330 for the seek in 12 to 16 levels. The leader made 43 read calls and read 116 KB from its disk for each query, counting all of its other reads.
+**The limit is the queries.** They took 46% of the leader, or 900 µs each: 530 for the rows and 330 for the seek in 12 to 16 levels. The leader made 44 read calls and read 120 KB from its disk for each query, counting all of its other reads.
 At 9,000 queries a second that is 8 cores and about 1 GB/s of random reads. No small change removes it; the two redesigns above would.
+
+## The result
+
+One 32-core machine that ran nothing else, with nine nodes on tmpfs, six routers and 60,000 connections. Each run had a new cluster, 90,000 writes/s for 30 s, and no fault. The replies were checked, but not the final state.
+The rows are in the order of the runs, and times are in ms.
+
+| Run | Served | p50; p99 | Worst window | Strict, % | CPU outside the generators, µs per write | Steal, % |
+|---|---|---|---|---|---|---|
+| Documents | All | 10.6; **57.3** | 98 | 98.53 | 244 | 0.6 |
+| Documents, before the changes of the store's path (06639f47) | All | 7.0; **194.6** | 270 | 99.95 | 229 | 0.1 |
+| The main job, for 20 s | All | 4.4; 12.5 | 21 | 99.99 | 132 | 0 |
+| Documents | All | 6.5; **16.9** | 26 | 100 | 223 | 0.1 |
+
+**The rate is met, and was before these changes. The p99 was 1.35 times the main job's in one run, and 4.6 times in the other.** One run of the earlier commit cannot show that the changes improved the tail.
+In both slow runs, the slowest 1% spent 27 to 32 ms in `prefetch`, against 1.5 in the fast one. That stall is not diagnosed. The next step is an execution trace of the leader during one.
+
+| Large data on that machine: three nodes, 3 million bookings and as many shipments, 4 GB of store in 700 MiB, 20 s with a switchover, no steal | Result |
+|---|---|
+| 20,000 writes/s | All served. p50 4.0; p99 9.9 |
+| 40,000 writes/s | **34,600/s served, and 131,000 refusals.** The first 6 s had a typical p99 of 17, and then the leader fell behind. It was not profiled |
+
+**So large data misses the target by a factor of more than two.** The three nodes shared one disk.
+
+| Patches of one row with three indexes, `--hot-key-share 1`; none had a conflict or a resend | Served | p50; p99 |
+|---|---|---|
+| Nine nodes, 20,000/s for 5 s, directly after the first run above | All | 5.8; 63.5 |
+| The same, 30,000/s | All | 7.7; 27.9 |
+| Three nodes, a router and the generator on four shared cores, 20,000/s for 8 s, three runs | All | 12 to 16; 44 to 63 |
+| The same with 1,024 in flight | 31,300, 29,200 and 29,900/s | 26 to 28; 59 to 60 |
 
 ## Peers
 
