@@ -182,7 +182,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Ports in tests](test-ports.md) | Reserving a port without listening on it |
 | [Fault proxy](fault-proxy.md) | Link faults on one machine |
 | [Where the time goes](where-the-time-goes.md) | The main job on separate machines beside their limit, by phase and by machine; what gives way first |
-| [A reader of the manual](checks-0.5.0-manual.md) | What a newcomer explained correctly, and what had to be rewritten |
+| [A reader of the manual](checks-0.5.0-manual.md) | What two newcomers explained correctly, what they got wrong, and what had to be rewritten |
 | [Stage times](stage-times.md) | Timing every write by batch, without a common clock |
 | [Load generator](load-generator.md) | An open loop over 60,000 sockets |
 | [Cost of the safeguards](cost-of-safeguards.md) | The main job against release 0.1.0, with profiles |

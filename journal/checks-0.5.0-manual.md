@@ -14,3 +14,32 @@ failover and resends and the glossary were written.
 | The README's first degraded write said `monitor`, and the architecture's `timeout` | The README names both |
 | "The best reported log", "a write whose rule restarted nodes meet", "any half", the count after a power loss, "some aborted writes", "windows" | Each has a definition or an example |
 | The data plane's paragraph on a decision with a single copy; the window of the monitor's 5%; one "That" in the command reference | The data plane's page defines a proof, and gives each hard rule a reason or an example. The guide states the allowance's refill and the noise's 10 s, and the reference names its subject. No reader has tried the new text |
+
+## A second reader
+
+Another model repeated the exercise after the monitor's third design, and wrote its answers down before it opened the code. It then compared them with the code and with a `dev` cluster. This check is model-written too.
+
+**It had the outline of all three mechanisms right,** and all five cases of reusing an ID, which it had to collect from two pages. It took the files for an operation from the data plane's page. A search for `ADD` and its operands found no others, except those of documents, indexes and the simulator's trace. It did not add an operation.
+
+| Its answer | The product | Change |
+|---|---|---|
+| A fence under `ANY 2` ends when one of its two nodes returns | Only if that node has not restarted. After a kill of both, the fence stayed until the second returned; after a pause, the first sufficed | The failover page has a table of the three cases, and the runbook says so |
+| A failover ignores the reports of all restarted nodes, as the page said | It must do without any three of them, and only while another eligible node can still report | Step 3 states that rule |
+| An idle scope cannot degrade, because lateness was defined by writes that time out | An idle leader logs an entry every 100 ms. A scope with no commit degraded and was restored | Lateness is defined by the time to confirm |
+| Any second fault within 13 s earns the hold of 13 s | One within the first hold continues the first fault. Pauses of 0.3, 2 and 2 s, 3 s apart, were restored 4.3 s after the last: the first two exhausted the stall budget, whose hold covered the third | The rule names that exception |
+| It could not parse "stalls take 0.35 s plus 6% of the time between them" | A budget that refills | The guide describes the budget, with an example |
+| It guessed that a skip degrades only a rule that needs the replica, and when the grace period starts | The first guess was right: `ANY 8` had no transition. The skip comes at the timeout plus the grace period, counted from the last confirmation | Both are stated |
+
+The glossary lacked *late*, *skip*, *stall*, *fault*, *restore*, *transition*, *eligible* and *mirror*, and defined a hold for a step where the guide does so for a replica. *Fit* had no definition.
+About a dozen further sentences needed a second reading; the guide's section on the monitor, which had most of them, is rewritten. No third reader has tried the new text.
+
+It then ran the guides' examples in the README's order, and the operators' commands for backups, archives, restores, `recover --in-place`, promotion, demotion, a wiped disk, users and certificates.
+It did not run the steps that need systemd, dm-crypt, S3, age, PostgreSQL or 0.4.0.
+
+| Found | Change |
+|---|---|
+| The booking service exited at its start, and the index guide's first command failed, because the README's examples leave rows in `bookings` that are not JSON | Both guides begin by emptying the table |
+| No page listed a table's settings, the default of `grant_threshold`, the form of names, or the limit of 128 rights for a user | The references have them |
+| `config check` was shown without its required `--config`; a read replica's example had the HTTP port as its peer address | Corrected |
+| Only the store's notes said that 1 TB needs about 150,000 open files | The deployment page says so |
+| The changelog had the lower rate of `import` among the fixes, and listed F69 as fixed without its open part | Moved and qualified. No listed fix was found to be of a bug that 0.4.0 lacked; that was checked by reading, not by running 0.4.0 |
