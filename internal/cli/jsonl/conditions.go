@@ -38,21 +38,27 @@ func (b *batch) writeRows(ctx context.Context, rows []row, lastLine int) (writte
 			return nil, "", nil
 		}
 		rule, err = b.commitOperations(ctx, lastLine, buildOperations(rows, b.options.IfAbsent))
-		switch {
-		case !isFailedCondition(err):
+		switch failure := findFailedCondition(err); {
+		case failure == nil:
 			return rows, rule, err
-		case mustRead && !b.options.IfAbsent && (len(rows) > 1 || attemptCount == maxAttemptCount):
+		case b.options.IfAbsent:
+			// The reads may miss a row that another client keeps creating and deleting.
+			rows = slices.Delete(rows, failure.Operation-1, failure.Operation)
+		case mustRead && (len(rows) > 1 || attemptCount == maxAttemptCount):
 			return nil, "", fmt.Errorf("another client changed the row before each of %d attempts: %w", attemptCount, err)
 		}
 		mustRead = true
 	}
 }
 
-// isFailedCondition is false for the conflicts of an index, which no read of the keys can resolve.
-func isFailedCondition(err error) bool {
+// findFailedCondition returns nil for the conflicts of an index, which no read of the keys can resolve.
+func findFailedCondition(err error) *client.Error {
 	reasons := []string{api.ConflictExists.String(), api.ConflictAbsent.String(), api.ConflictVersion.String()}
 	failure, isFailure := errors.AsType[*client.Error](err)
-	return isFailure && failure.Code == client.ErrConflict && slices.Contains(reasons, failure.Reason)
+	if isFailure && failure.Code == client.ErrConflict && slices.Contains(reasons, failure.Reason) {
+		return failure
+	}
+	return nil
 }
 
 // readVersions sets the version of each key's first row. With IfAbsent, it keeps only those of absent keys.

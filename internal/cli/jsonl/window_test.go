@@ -200,6 +200,32 @@ func TestIfAbsentKeepsRowsThatAppearDuringTheImport(t *testing.T) {
 	})
 }
 
+// missingReadsDestination answers each read as if another client had just deleted the key.
+type missingReadsDestination struct{ *modelDestination }
+
+func (missingReadsDestination) Get(context.Context, string, string, client.ReadOptions) (client.Item, error) {
+	return client.Item{}, nil
+}
+
+// F832: the key exists at each commit, and at no read.
+func TestIfAbsentOmitsTheRowThatAConflictNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		destination := newModelDestination(0)
+		destination.rows["4"] = "live"
+		destination.getFailure = func(number int) error {
+			if number >= 100 {
+				return &client.Error{Code: client.ErrRefused} // A repetition would otherwise not end.
+			}
+			return nil
+		}
+		result, err := jsonl.Import(t.Context(), missingReadsDestination{destination}, strings.NewReader(formatDistinctLines(8)),
+			jsonl.ImportOptions{Table: "t", IfAbsent: true})
+		require.NoError(t, err)
+		assert.Equal(t, []int{7, 1, 2}, []int{result.RowCount, result.ExistingRowCount, destination.commitCount})
+		assert.Equal(t, "live", destination.rows["4"])
+	})
+}
+
 func TestRateLimitsTheRows(t *testing.T) {
 	for _, rowsPerSecond := range []int{1, 30, 1000} {
 		synctest.Test(t, func(t *testing.T) {
