@@ -47,3 +47,15 @@ It found no lost write, wrong answer or leak.
 ## Not tried
 
 A recovery in place on real processes, new simulator seeds, and a router of 0.4.0 that is connected during `upgrade finalize`.
+
+## The fixes of F647, F394 and F701
+
+A model that wrote none of them read these, and found [F831](bugs/f831-import-reads-on-one-connection.md) and [F832](bugs/f832-import-repeats-a-conflict.md), and no wrong answer. F647 and F394 were only read.
+Every creation, drop or failure of an index raises the catalog version, and it is zero until `upgrade finalize`, so no router or node of 0.4.0 gets the new field before then.
+
+On real processes, these imports gave the expected rows or counts:
+
+- Against this release and against 0.4.0: a file with repeated keys, deletions and expired rows, also repeated, resumed and with `--if-absent`; and rows that expired during the import.
+- Against this release: a user with only `write` on the table; three concurrent imports of one file; small rows over 2,500 rows of 1 MB; and five kills and two pauses of the leader.
+
+Two costs remain. A table that is fenced only for `ASYNC` writes refuses an import, which 0.4.0 accepted. And before F831's fix, an import over existing keys took 267 s to stop after the cluster had lost its majority, probably because its reads were refused 128 at a time. That was not measured again.

@@ -41,3 +41,29 @@ The bold cells are the cost. I expected the first half to add transitions under 
   The gap remains, and the monitoring page states it.
 - **`followsCohort` cannot keep a stuck replica on the live stream.** Lag is the age of the oldest unconfirmed entry, and the limit is at most 1 s. A replica that keeps up can stay there with a lag of 0.5 to 1 s, but only while most replicas lag by no more than 0.5 s less.
   It is not live meanwhile, as before. Neither end had a test; `TestReplicaLeavesTheLiveStreamOnceTheCohortDoesNotExplainItsLag` has both.
+
+## The third design
+
+Another model reviewed the commit "Limit transitions for each scope, and only skip short stalls". It found [F830](bugs/f830-limit-holds-a-scope-too-long.md).
+
+| Test | Change | Now |
+|---|---|---|
+| Stalls at every period | 60 s for the last restore, as in 0.4.0, instead of 30 s | Restored to 30 s |
+| The expected failure for one lossy replica | 24 transitions in the receipts instead of 23 | Kept: timeouts alone have 24, and the test says so |
+| The age of a degrade's event | 350 ms instead of 250 ms, which 0.4.0 had too | Kept. A listed degrade now counts toward the limit. Every test that counts events therefore omits stalls of 250 to 350 ms; the counts from the receipts include them |
+| The end of the third hold | Removed | Its replacement, the test of 0.4.0, allows 8 s less |
+
+**No more writes wait for the timeout than under the second design.** Models of the six faults of `run-faults.sh` were added to four recorded traces, at ten start times each. Each cell has the mean count of writes that timed out in 10 s, before and after that commit.
+
+| Trace | Kill | Pause | Slow disk | Slow link | Bandwidth | Flapping |
+|---|---|---|---|---|---|---|
+| One machine | 3,644; 3,644 | 4,451; 4,451 | 4,451; 4,451 | 4,451; 4,451 | 5,229; 5,229 | 1,283; 1,283 |
+| Separate machines | 1,381; 1,381 | 1,533; 1,533 | 1,525; 1,525 | 1,525; 1,525 | 1,857; 1,857 | 538; 538 |
+| A busy replica, in thousands | 211; 177 | 226; 193 | 224; 192 | 226; 193 | 227; 194 | 227; 91 |
+| Noisy machines, in thousands | 226; 100 | 244; 105 | 243; 105 | 243; 105 | 244; 106 | 246; 78 |
+
+The median and the highest of the worst 1 s p99 were equal in all 24 cases. So the replays do not explain the 22.5 against 19.7 ms on saturated cores, whose ranges overlap.
+The last two rows pay for their fewer timeouts with strict receipts: a pause leaves 39% instead of 45%, and 13% instead of 26%.
+
+After F830's fix, nine real nodes on three cores took 500 writes/s, at 0.5% steal, in one run each. With the main job's faults, the pause of 4 s degraded `strict` for 5.1 s and the leader's kill of 5 s for 6.1 s, and all other receipts were strict.
+A rolling restart of eight replicas in 30 s kept it degraded from the second node until 13 s after the last one's return.
