@@ -73,3 +73,7 @@ What stands in the way: a leader must be slow for a few seconds before a handove
 
 **Space and bytes.** The directories stayed between 15.5 and 17.5 GB, for 8.6 GB of live values; one reached 21 GB. Anonymous memory stayed under 695 MiB on the five nodes that were checked.
 Once the cleaner runs, **a store writes 1,380 bytes per write, and a node 1,720 to 1,810 with its log.** That misses the target of 900 for the store. The 505 to 659 bytes of shorter runs leave out most of the cleaner's work.
+
+## On the release's code
+
+**Question for separate machines.** Since that run the monitor, the routers' replies, the restart and the store's readahead have changed. Does the release serve the same 30 minutes without a refusal, and with which share of strict receipts?

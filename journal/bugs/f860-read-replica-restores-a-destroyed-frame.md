@@ -8,6 +8,8 @@ Fixed. It was an error of the simulator, and not of the product.
 so the oracle reverted the frame. The read replica restarted with it, and the oracle counted it as applied again, as it does if the holder returns with a later image. The next epoch then reused its index.
 The read replica noticed that its history had diverged, and set its files aside, as it must.
 
-**Fix.** Only a node of a log grant returns a frame to the cluster. Any other has diverged, which is how the oracle already treated a node that applies such a frame after the rollback. Its final state is still compared with the cluster's.
+**Fix.** The oracle reverts such a frame again when the history drops it, unless a node of a log grant has applied it. The holder has then diverged, like a node that applies the frame after the rollback, and its final state is still compared with the cluster's.
 
-**Test.** `TestSeedInWhichAReadReplicaRestartsWithADestroyedFrame`.
+A first fix let only a node of a log grant return a frame. Four of the next 14,000 seeds failed with it, 1010058271, 1010064116, 1010065051 and 1010070063: while the history still contains the frame, a node that keeps it has not diverged.
+
+**Test.** `TestSeedsInWhichANodeRestartsWithADestroyedFrame`.

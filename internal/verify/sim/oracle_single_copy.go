@@ -40,20 +40,40 @@ func (o *oracle) revertDestroyedFrames(n *node) {
 		}
 		o.countEvent("applied_frame_destroyed")
 		o.tracef("oracle: the applied frame %v had one copy", frame.first)
-		delete(o.appliedFrames, firstIndex)
-		o.recordDivergence(frame, frame.appliers.Without(n.index))
-		frame.appliers = 0
 		o.revertedFrames = append(o.revertedFrames, frame)
 		for _, write := range frame.writes {
 			if write.isEffective() && write.appliedIndex >= firstIndex {
-				write.appliedIndex = 0
-				write.appliers = 0
-				write.wasMerged = false
 				write.revertedAt = o.now
 			}
 		}
-		o.rebuildAppliedVersions()
+		o.revertFrame(frame, frame.appliers.Without(n.index))
 	}
+}
+
+// revertAbandonedFrames follows a change of the history. A node outside the log grants may have returned with a destroyed
+// frame, which no failover had to consider.
+func (o *oracle) revertAbandonedFrames() {
+	for _, frame := range slices.Backward(o.revertedFrames) {
+		if o.appliedFrames[frame.first.Index] == frame && !o.state.History.Contains(frame.first) &&
+			frame.appliers&newNodeSet(o.listMembers(o.isInLogGrant)...) == 0 {
+			o.revertFrame(frame, frame.appliers)
+		}
+	}
+}
+
+// revertFrame treats frame as never applied, although the stores of holders keep it.
+func (o *oracle) revertFrame(frame *loggedFrame, holders api.NodeSet) {
+	delete(o.appliedFrames, frame.first.Index)
+	o.recordDivergence(frame, holders)
+	frame.appliers = 0
+	for _, write := range frame.writes {
+		if write.isEffective() && write.appliedIndex >= frame.first.Index {
+			write.appliedIndex = 0
+			write.appliers = 0
+			write.wasMerged = false
+		}
+	}
+	o.rebuildAppliedVersions()
 }
 
 // recordDivergence records that the stores of nodes have frame, which the cluster has lost.
@@ -90,18 +110,13 @@ func (o *oracle) mayHaveDiverged(n *node) bool {
 }
 
 // restoreRevertedFrames follows the opening of n's store, which may be of a later image than the one that replaced it.
-// As in observeApply, the copy of a node outside the log grants does not return a frame to the cluster.
 func (o *oracle) restoreRevertedFrames(n *node, applied api.Position) {
 	slices.SortFunc(o.revertedFrames, func(a, b *loggedFrame) int { return cmp.Compare(a.first.Index, b.first.Index) })
 	for _, frame := range o.revertedFrames {
 		isStored := frame.first.Index <= applied.Index && o.state.History.Contains(applied)
-		switch {
-		case !isStored || o.appliedFrames[frame.first.Index] != nil || !o.state.History.Contains(frame.first):
-		case o.isInLogGrant(n):
+		if isStored && o.appliedFrames[frame.first.Index] == nil && o.state.History.Contains(frame.first) {
 			o.appliedFrames[frame.first.Index] = frame
 			o.recordApply(n, frame)
-		default:
-			o.recordDivergence(frame, newNodeSet(n))
 		}
 	}
 }

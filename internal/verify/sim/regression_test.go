@@ -155,10 +155,13 @@ func TestFinalRequestsWaitForGateway(t *testing.T) {
 	require.NotEmpty(t, s.oracle.calls)
 }
 
-// A read replica restarts with a frame that the rollback of its sole holder has destroyed, and must set its files aside.
-func TestSeedInWhichAReadReplicaRestartsWithADestroyedFrame(t *testing.T) {
+// A node outside the log grants restarts with a frame that the rollback of its sole holder has destroyed. It must set its
+// files aside if a later epoch drops that frame.
+func TestSeedsInWhichANodeRestartsWithADestroyedFrame(t *testing.T) {
 	t.Parallel()
-	result := RunSeed(1010022082, nil)
-	require.Nil(t, result.Failure)
-	require.Equal(t, 1, result.EventCounts["history_diverged"])
+	for seed, divergenceCount := range map[uint64]int{1010022082: 1, 1010058271: 0, 1010064116: 0, 1010065051: 0, 1010070063: 0} {
+		result := RunSeed(seed, nil)
+		require.Nil(t, result.Failure)
+		require.Equal(t, divergenceCount, result.EventCounts["history_diverged"], "seed %d", seed)
+	}
 }
