@@ -29,9 +29,11 @@ Not built: chunks that wait for the check, which reads a table out of order, and
 |---|---|---|
 | 3.9 GB in 1,000 MiB at 5,000 writes/s, everything on four busy cores; two alternating runs | 342 and 353; 58 and 50 | 240 and 239; 21.5 and 21.2 |
 | 19 GB in 1,900 MiB on the same cores; 5.9 ms without a rebuild | | 329 until the install; 15.1 |
-| 5 GB in 1,500 MiB at 60,000 writes/s on a quiet machine; 11.1 ms without a rebuild | 347; 33.8 | Not measured |
+| 4 to 5 GB in 1,500 MiB at 60,000 writes/s on two quiet machines; one run each | 347; 33.8 | 247, or 330 until the install; 17.9 |
 
-**The p99 fell by three fifths, and the rate by three tenths. The target of 1.25 times at 400 MB/s is not met.** The pauses now hold the reads back, which they never did. The rates include the catch-up unless stated.
+Without a rebuild, the first quiet machine had 11.1 ms. The second had 23.3 directly after its preload, which is no baseline.
+
+**The p99 fell by half or more, and the rate by three tenths. The target of 1.25 times at 400 MB/s is not met.** The pauses now hold the reads back, which they never did. The rates include the catch-up unless stated.
 
 ## Scans are bound by the CPU
 
@@ -47,8 +49,10 @@ Not built: chunks that wait for the check, which reads a table out of order, and
 | A digest that sums the hashes of key ranges | Not built. It could not be compared with that of 0.4.0 |
 | Adjacent pages on several goroutines | Not built. They would replace each other's blocks in the scan cache |
 | Windows of 128 KiB | Not built. A small node has no page cache for that many bytes of each run |
-| **Each batch of a digest split by record ID, over four goroutines** | A run stays with one goroutine, and the digest is the same. 68 to 56 s on the busy cores, for 67 s of CPU; one run each |
-| **A backup compresses two pages of a range while it fetches the next** | Not measurable on those cores, which both processes already filled |
+| Each batch of a digest split by record ID, over four goroutines | **Built in ca9fdf0b, and removed.** A run stayed with one goroutine, and the digest was the same. The large store took 56 s instead of 68, with 67 s of CPU. But 2 million mostly cached rows took 8.7 and 9.7 s against 6.7 to 8.0. On a quiet machine beside 60,000 writes/s, 5 million rows had not finished after about 21 s; one goroutine takes 30.7 s for 6.5 million |
+| A backup compresses two pages of a range while it fetches the next | **Built in 3a6c9ca3, and removed.** 14.8 and 21.5 s against 18.3 to 19.9, on four cores that both processes already filled. It has no run on more cores, where it should gain |
+
+So scans are as fast as before. A batch is about a millisecond of work, which may be too little to hand over. Overlapping the keys, the records and the hash of successive pages was not tried.
 
 ## The largest runs
 
@@ -59,7 +63,7 @@ Not built: chunks that wait for the check, which reads a table out of order, and
 | Rebuild, until the install | 58 s | 230 s, or about 240 MB/s, under heavy steal |
 | Backup and `verify` together | 222 and 205 s for 24 million rows, at a typical p99 of 10.4 ms | **Not run** |
 
-The second run reached its time limit before the new node was removed. The source then waited for that node, as it must, and served no backup. Its rebuild's p99 was lost too.
+Both had the two removed changes. The second run reached its time limit before the new node was removed. The source then waited for that node, as it must, and served no backup. Its rebuild's p99 was lost too.
 So no store of 50 GB has been backed up or verified to the end. At the first column's rate, 2 billion rows take about 5 hours.
 
 The script first added a voting node, and every local rebuild ended in refusals, before these changes too. That is F780. The script now adds a read replica.

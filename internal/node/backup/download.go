@@ -106,35 +106,20 @@ func (d *download) findStoredPrefix(ctx context.Context, keyRange int) (parts []
 
 // fetchPart appends the next part to buffer, and advances request. At the end of the range it appends nothing.
 func (d *download) fetchPart(ctx context.Context, request *ChunkRequest, buffer []byte) ([]byte, error) {
-	compressPage := func(_ context.Context, page []byte) ([]byte, error) {
-		return appendPage(make([]byte, 0, len(page)), page), nil
-	}
-	for compressed, err := range objectstore.Prefetch(ctx, d.fetchPartPages(ctx, request), encodersPerRange, compressPage) {
+	for pageBytes := 0; pageBytes < partBytes; {
+		page, err := d.fetchPage(ctx, *request)
+		if err != nil || len(page) == 0 {
+			return buffer, err
+		}
+		page, request.After, err = kvstore.ConvertPage(page, d.purger.Convert)
 		if err != nil {
 			return nil, err
 		}
-		buffer = append(buffer, compressed...)
+		_, _ = d.progress.Write(page)
+		buffer = appendPage(buffer, page)
+		pageBytes += len(page)
 	}
 	return buffer, nil
-}
-
-// fetchPartPages yields the converted pages of the next part, and advances request.
-func (d *download) fetchPartPages(ctx context.Context, request *ChunkRequest) kvstore.Pages {
-	return func(yield func([]byte, error) bool) {
-		for pageBytes := 0; pageBytes < partBytes; {
-			page, err := d.fetchPage(ctx, *request)
-			if err == nil && len(page) == 0 {
-				return
-			} else if err == nil {
-				page, request.After, err = kvstore.ConvertPage(page, d.purger.Convert)
-				_, _ = d.progress.Write(page)
-			}
-			if !yield(page, err) || err != nil {
-				return
-			}
-			pageBytes += len(page)
-		}
-	}
 }
 
 // fetchPage returns once the rate allows what the node has read for the page.

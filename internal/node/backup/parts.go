@@ -26,14 +26,11 @@ const (
 	partBytes      = 16 << 20
 	partDirectory  = "data"
 	partNameFormat = partDirectory + "/%016x-%02d-%07d-%d-%x"
-	// A page takes longer to compress than the node takes to read it. So a range compresses several while it fetches the next.
-	encodersPerRange = 2
 )
 
 // The constructors fail only on invalid options, and these are constant.
 var (
-	partEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderConcurrency(rangeCount*encodersPerRange))
+	partEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(rangeCount))
 	partDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxPageBytes))
 )
 

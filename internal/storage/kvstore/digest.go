@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/hex"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -24,9 +23,6 @@ const maxDigestCount = 8
 
 // digestProgressBytes are hashed between two reports of progress.
 const digestProgressBytes = 64 << 10
-
-// maxDigestGoroutineCount goroutines read the records of a digest, on at most half of the processors.
-const maxDigestGoroutineCount = 4
 
 // ErrNoDigest reports an applied position without a digest.
 var ErrNoDigest = errors.New(
@@ -182,9 +178,7 @@ func (l *digestList) hashRows(job *digestJob, snapshot *Snapshot) (Digest, error
 	var row []byte
 	var rowCount uint64
 	checker := l.newChecker()
-	rows := newPrefixSpan(prefixRow)
-	rows.goroutineCount = min(runtime.GOMAXPROCS(0)/2, maxDigestGoroutineCount)
-	err := snapshot.scanRows(rows, func(rowKey []byte, value storedvalue.Value) error {
+	err := snapshot.scanRows(newPrefixSpan(prefixRow), func(rowKey []byte, value storedvalue.Value) error {
 		row = appendRowHeader(wire.AppendBytes(row[:0], rowKey), value.Version, value.ExpiresAt)
 		row = wire.AppendBytes(row, value.Data)
 		if !checker.AddRow(decodeTable(rowKey), rowKey[tablePrefixBytes:], value.Data) {

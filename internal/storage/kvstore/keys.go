@@ -100,8 +100,6 @@ type span struct {
 	expected scanSize
 	// permit, if set, is acquired before a scan reads a large row from the value log.
 	permit *largeRowPermit
-	// goroutineCount, if above 1, is how many read a scan's records from the value log.
-	goroutineCount int
 }
 
 func (s span) contains(key []byte) bool {

@@ -37,8 +37,6 @@ type scanBatch struct {
 	separated *separatedRows
 	visit     func(key, value []byte) error
 	permit    *largeRowPermit
-	// goroutineCount is that of the scan's span.
-	goroutineCount int
 	// err has ended the scan.
 	err error
 	// expected is what remains of the scan's. Once that is used up, a batch has up to maxCount entries.
@@ -61,7 +59,7 @@ var scanBatchPool = sync.Pool{New: func() any { return new(scanBatch) }}
 
 func (b *scanBatch) begin(separated *separatedRows, keys span, visit func(key, value []byte) error) {
 	b.separated, b.visit, b.permit, b.err = separated, visit, keys.permit, nil
-	b.expected, b.maxCount, b.goroutineCount = keys.expected, minScanBatchCount, keys.goroutineCount
+	b.expected, b.maxCount = keys.expected, minScanBatchCount
 	b.clearEntries()
 }
 
@@ -103,13 +101,6 @@ func (b *scanBatch) addEntry(key, value []byte) error {
 	return b.visitEntries()
 }
 
-func (b *scanBatch) scanRecords(lookups []valuelog.Lookup, visit recordVisitor) error {
-	if goroutineCount := min(b.goroutineCount, len(lookups)); goroutineCount > 1 {
-		return b.separated.log.ScanRecordsInParallel(goroutineCount, lookups, visit)
-	}
-	return b.separated.log.ScanRecords(lookups, visit)
-}
-
 // visitEntries empties the batch, and sets err.
 func (b *scanBatch) visitEntries() error {
 	remaining := b.entries
@@ -123,7 +114,7 @@ func (b *scanBatch) visitEntries() error {
 		}
 		return err
 	}
-	b.err = visitRecords(b.scanRecords, b.lookups, func(offset int, value []byte) error {
+	b.err = visitRecords(b.separated.log.ScanRecords, b.lookups, func(offset int, value []byte) error {
 		if err := visitBefore(offset); err != nil {
 			return err
 		}

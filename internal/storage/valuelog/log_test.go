@@ -75,11 +75,8 @@ func (f *fixture) readAll(isOrdered bool) error {
 		f.random.Shuffle(len(lookups), func(i, j int) { lookups[i], lookups[j] = lookups[j], lookups[i] })
 	}
 	var errs []error
-	scanInParallel := func(lookups []Lookup, visit func(int, []byte) error) error {
-		return f.ScanRecordsInParallel(1+len(lookups)%5, lookups, visit)
-	}
 	// A scan follows the point reads, and then finds some of its own blocks.
-	for _, read := range []func([]Lookup, func(int, []byte) error) error{f.ReadRecords, f.ScanRecords, f.ScanRecords, scanInParallel} {
+	for _, read := range []func([]Lookup, func(int, []byte) error) error{f.ReadRecords, f.ScanRecords, f.ScanRecords} {
 		visitCount := 0
 		err := read(lookups, func(offset int, value []byte) error {
 			require.Equal(f.t, visitCount, offset)
