@@ -157,3 +157,17 @@ and a router sheds an open loop once its backlog is a second long. So by calcula
 
 **Question for separate machines.** Do the leader's links carry 90,000 writes/s to 29 replicas and from 200 routers, and what do those routers add to the p99? One machine lacks the cores for 30 nodes at that rate.
 The smallest set has 30 data machines, a witness and ten for the clients. Only the leader's group needs 8 cores.
+
+The links do, and the leader's loop does not with 200 routers. These are alternated runs of 25 s at 4dc0cbfa, with up to 2.5 cores of steal on a data machine and no change of the leader.
+
+| 30 data nodes | p50 | p99 | Refused | The leader's loop was busy | Mean wait in the leader before sequencing |
+|---|---|---|---|---|---|
+| 10 routers | 55, 76, 56 | 120, 221, 143 | None | 65, 77, 64% | 0.9, 2.3, 0.6 |
+| 200 routers | 133, 141, 124 | ∞, 541, 1,098 | 28,020; 487; 21,761 | 94, 95, 90% | 23, 22, 23 |
+
+No node sent more than 62 MB/s, the leader included, so relays keep its link as free as with nine nodes. But a majority took 19 to 27 ms even with 10 routers, against 9 to 13 with nine nodes.
+
+A profile came from another set, with nine nodes at 110574ef, whose leader lost 1.5 and 2.1 cores to steal. With 10 routers it served every write at 38; 122. With 200 it served 75,700/s, and its client machines of 4 cores were up to 2.7 s late.
+The loop took 7.4 µs of CPU time for a write with 10 routers, and 9.6 with 200; sequencing was about half of both, and no function stood out. So a write costs the loop a third more through 200 routers, on machines on which it has less than that to spare.
+The leader then asks the routers for longer batch intervals, which is the 23 to 43 ms that a write waited in them. On one quiet machine at 30,000 writes/s the loop has room, and the ratio of the p99s was 1.10, 1.19 and 1.32.
+Replies and frames are already built outside the loop. The next step would be to sequence on several cores, which was not tried.
