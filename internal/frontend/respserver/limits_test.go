@@ -91,20 +91,31 @@ func TestIncompleteCommandsGiveWayToCompleteOnes(t *testing.T) {
 }
 
 func TestRepliesBehindABlockedCommandGiveWayToOtherUsers(t *testing.T) {
+	// The server can pause within a pipeline of 32 reads or more, and does not resume it above the output budget. It
+	// starts a shorter one as a whole, so the replies reach the pool's limit at any speed.
+	const readCount, poolLimitBytes = 7, 512 << 20
 	value := make([]byte, api.MaxValueBytes)
-	node, connect := startWithUsers(t, respservertest.Config{Respond: func(*api.Request) api.Response {
-		return api.Response{Found: true, Value: value}
-	}})
-	const connectionCount, readCount = 7, 80
-	for range connectionCount {
-		connect("heavy").SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\n" + strings.Repeat("GET t k\r\n", readCount))
+	// The pool has capacity for 511 replies.
+	for _, totalReadCount := range []int{511, 560} {
+		t.Run(fmt.Sprintf("%d reads", totalReadCount), func(t *testing.T) {
+			node, connect := startWithUsers(t, respservertest.Config{Respond: func(*api.Request) api.Response {
+				return api.Response{Found: true, Value: value}
+			}})
+			connectionCount := totalReadCount / readCount
+			for range connectionCount {
+				connect("heavy").SendText("CHANGES 0:0 TABLE t BLOCK 300000\r\n" + strings.Repeat("GET t k\r\n", readCount))
+			}
+			respservertest.WaitUntil(t, func() bool {
+				stats := node.Service.GetStats()
+				return int(stats.SuccessCount+stats.ErrorCounts[api.CodeRefused]) >= min(totalReadCount, 512)
+			})
+			light := connect("light")
+			require.Greater(t, len(light.RunInline("GET t k")), api.MaxValueBytes)
+			respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().OutputBytes <= poolLimitBytes })
+			respservertest.WaitUntil(t, func() bool { return node.RESP.CountConnections() <= connectionCount })
+			require.Equal(t, "PONG", light.RunInline("PING"), "the connection that closed must be one of heavy")
+		})
 	}
-	respservertest.WaitUntil(t, func() bool {
-		stats := node.Service.GetStats()
-		return stats.SuccessCount+stats.ErrorCounts[api.CodeRefused] >= 512
-	})
-	require.Greater(t, len(connect("light").RunInline("GET t k")), api.MaxValueBytes)
-	respservertest.WaitUntil(t, func() bool { return node.Service.GetStats().OutputBytes <= 512<<20 })
 }
 
 func TestArgumentsAreBoundedByTheUsersRights(t *testing.T) {
