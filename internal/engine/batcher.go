@@ -24,6 +24,7 @@ const (
 type batcher struct {
 	host    host.Host
 	log     *replication.Log
+	sender  *replication.Sender
 	states  *replicastate.Tracker
 	options *Options
 	epoch   uint64
@@ -72,7 +73,7 @@ func (b *batcher) Append(logEntry *logentry.Entry) uint64 {
 		b.effectiveIndex = b.lastIndex
 	}
 	b.entryBytes += logEntry.EstimateSize()
-	if b.entryBytes >= b.options.MaxBatchBytes && b.isStarted {
+	if b.isStarted && b.entryBytes >= b.sender.LimitFrameBytes(b.options.MaxBatchBytes) {
 		b.cutFrame(b.host.Now())
 	}
 	return b.lastIndex

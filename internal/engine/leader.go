@@ -103,7 +103,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	l.monitor.Inherited = e.view.Hold
 	l.monitor.Inherited.Nodes = e.view.Hold.Nodes.Without(e.view.Self)
 	l.batcher = &batcher{
-		host: e.host, log: e.log, states: l.replicas, options: &config.Options, epoch: state.Epoch,
+		host: e.host, log: e.log, sender: e.sender, states: l.replicas, options: &config.Options, epoch: state.Epoch,
 		lastIndex: last, commitIndex: e.log.CommitIndex,
 	}
 	l.clock.frameTime = time.UnixMilli(e.log.MaxUnixMillis)

@@ -21,6 +21,7 @@ type Options struct {
 	Compression logentry.Compression
 	// BatchInterval is the minimum time between two frames under load, unless one reaches MaxBatchBytes first.
 	BatchInterval time.Duration
+	// MaxBatchBytes ends a frame. replication.Sender.LimitFrameBytes lowers it for relays.
 	MaxBatchBytes int
 	// MaxOverlayBytes bounds the leader's memory for unapplied writes. Beyond it, writes are refused.
 	MaxOverlayBytes int

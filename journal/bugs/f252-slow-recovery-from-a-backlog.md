@@ -45,4 +45,26 @@ A replica now stays with the leader while its lag exceeds the median by at most 
 
 The share of failing seeds with random faults was not measured again.
 
-**Test.** `TestBacklogOfAGatewayDoesNotFloodSlowLinks`, which now allows 4 s instead of 7.
+**The third cause** was the size of a burst's frames. The test's seed 2 failed after the monitor's limit for each scope (fb9bc67c), and 7 of 200 seeds did, against 1 before it.
+That commit was a wrong guess: its parent fails 8 of the next 200 seeds. Ignoring the monitor's holds in the choice of relays gave 9 of 200.
+
+A chunk has at least one frame, and a burst fills frames of four times a chunk's size. A relay needs 200 ms for its seven copies of one, during which no replica advances and all ask for repairs.
+Each repair is such a frame too. In seed 2 the gateway's node forwarded several, its requests waited behind 400 kB, and they then arrived as a second burst.
+
+The leader now ends a frame at a chunk's size if it uses relays, or knows a limit of direct fan-out. The table has the seconds of recovery, as above. A run ends at 10 s.
+
+| Change | Seeds | Median | 3 s or more | 4 s or more | Worst |
+|---|---|---|---|---|---|
+| The parent of fb9bc67c | 400 | 2.2 | 29 | 9 | 10 |
+| None | 200 | 2.1 | 19 | 8 | 10 |
+| A busy gateway's node forwards no repair | 200 | 2.2 | 16 | 4 | 10 |
+| That, and no relay counts as stopped in a chunk's first 100 ms | 200 | 2.2 | 17 | 4 | 10 |
+| Small frames while the route has relays. The idle leader had returned to direct fan-out, and framed the first burst before it left that | 200 | 1.9 | 12 | 4 | 5.9 |
+| **Small frames also while direct fan-out has a known limit** | 400 | 1.4 | 8 | 8 | 4.9 |
+| That, and a busy gateway's node forwards no repair | 400 | 1.4 | 8 | 8 | 10 |
+
+With the chosen change, 392 seeds take at most 2.1 s. The other 8 are those in which the backlog is served instead of refused: [F840](f840-backlog-of-a-pause-is-refused.md). Three of them are among the first 200.
+
+**Cost.** Such a leader cuts a burst into up to four times as many frames, and encodes uncompressed ones in its loop instead of on a worker. That was not measured on machines. A leader whose link has never been a limit is unchanged.
+
+**Tests.** `TestBacklogOfAGatewayDoesNotFloodSlowLinks`, which now allows 4 s instead of 7, and `TestRelaysForwardABurstInSmallMessages`.

@@ -71,6 +71,18 @@ func (s *Sender) SetProgress(progress *Progress, timeout time.Duration) {
 	s.fanOut.policy.setTimeout(timeout)
 }
 
+func (s *Sender) getRelayedChunkBytes() int { return s.log.options.WindowBytes/relayedChunkDivisor + 1 }
+
+// LimitFrameBytes returns the size at which the leader ends a frame, which is at most maxBytes. A chunk holds whole
+// frames, so relays need frames of about its size. That includes direct fan-out with a known limit, because a burst is
+// framed before it changes the route. See journal/bugs/f252-slow-recovery-from-a-backlog.md.
+func (s *Sender) LimitFrameBytes(maxBytes int) int {
+	if f := s.fanOut; f == nil || (f.getRoute() == FanOutDirect && f.policy.limitRates[levelDirect] == 0) {
+		return maxBytes
+	}
+	return min(maxBytes, s.getRelayedChunkBytes())
+}
+
 func (f *fanOut) observeConfirm(now host.Time, from api.NodeID, confirm *Confirm) {
 	f.reachability[from].recordHeard(confirm.HeardRelays)
 	for relay := range confirm.HeardRelays.All() {
@@ -127,7 +139,7 @@ func (f *fanOut) serveZone(now host.Time, zone api.NodeSet) (deadline host.Time)
 		if first.nextIndex == median.nextIndex && 2*cohort.Count() > zone.Count() {
 			width = f.chooseWidth(cohort)
 		}
-		chunkBytes := min(first.flow.getChunkBytes(), f.log.options.WindowBytes/relayedChunkDivisor+1)
+		chunkBytes := min(first.flow.getChunkBytes(), f.getRelayedChunkBytes())
 		if f.log.tail.startsAtOrBefore(first.nextIndex) {
 			frames := f.log.tail.read(first.nextIndex, lastIndex, chunkBytes)
 			f.chargeBacklog(now, first, median, sumFrameBytes(frames))

@@ -48,6 +48,32 @@ func TestSuddenBurstCausesHardlyAnyRepair(t *testing.T) {
 	})
 }
 
+// An idle leader returns to direct fan-out, so it frames the burst before it uses relays again.
+// See journal/bugs/f252-slow-recovery-from-a-backlog.md.
+func TestRelaysForwardABurstInSmallMessages(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		config := newLoadConfig(threeByThree)
+		s := startLoadScenario(t, config, "a1", "async")
+		s.limitLinks(s.listMembers((*node).isDataNode), 2.5)
+		s.requireConvergence()
+		s.isStopped = true
+		s.runFor(3 * time.Second)
+		leader, maxForwardedBytes := s.findLeader(), 0
+		s.dropMessages(matchChannels(func(m *message) bool {
+			if m.sender.node != leader {
+				maxForwardedBytes = max(maxForwardedBytes, len(m.payload))
+			}
+			return false
+		}, host.ChannelReplication))
+		for i := range 80 {
+			s.startCall("a1", newWrite("async", newPut("bookings", fmt.Sprint(i), s.value)))
+		}
+		s.runFor(time.Second)
+		require.Greater(t, maxForwardedBytes, loadValueBytes/2, "no relay has forwarded a write")
+		require.Less(t, maxForwardedBytes, config.engine.MaxBatchBytes/2)
+	})
+}
+
 // countBytesBySender returns what each node will have sent on host.ChannelReplication, by name.
 func (s *loadScenario) countBytesBySender() map[string]int {
 	sentBytes := map[string]int{}
