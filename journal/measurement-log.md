@@ -1065,3 +1065,72 @@ Medians of one request at a time †, by `quorate bench interfaces` on three nod
 
 Five of the ten kills above had under 97% strict receipts outside the fault. Two more kills at fe894022, on one cluster with 16 and 10% steal, had 100%. Their last degraded receipts came 2.6 and 3.9 s after the replica's restart,
 and `run-faults.sh` counts only 4 s after it as part of the fault. So a restart and catch-up that take slightly longer would explain those five. [F750](bugs/f750-restart-loads-ids-on-one-core.md) has the cause.
+
+## The release's figures: 0.5.0
+
+Each part ran on a fresh VM with 32 AMD EPYC vCPUs and 128 GiB that ran nothing else, on tmpfs unless stated. The binaries are from `go build ./cmd/quorate`, and the scripts from `tools/peerbench/scripts`.
+The releases alternated, the older one first, each with its own generator. Cells give every run in order, and times are in ms.
+
+### Secondary loads
+
+f0196f47 against bbe9588a (0.4.0). No request failed, and no check that ran. 0.4.0 ran with `--skip-cluster-checks`, as `run-routers.sh` does for both. One `peerbench` drove all runs of `put`.
+
+```sh
+run-routers.sh /dev/shm/q tls quorate
+quorate dev --dir /dev/shm/q --no-proxy --groups a=1,b=1,c=1 --routers 6 --set log_retention=256MiB &
+quorate bench --dir /dev/shm/q --keys 300000 --connections 600 --processes 6 --pipeline 16 --duration 8s
+run-booking.sh /dev/shm/q PREFIX peak
+run-once.sh quorate /var/tmp/w PREFIX -rule all -connections 4096 -pipeline-depth 64  # And valkey. The peak of run-matrix.sh has 16,384 in flight.
+run-import.sh /dev/shm/q
+quorate bench interfaces --cases '^(GET,|RANGE, 10|CHANGES, 10,|PUT,|TXN|PATCH,|QUERY)'
+```
+
+| Load | Measure | 0.5.0 | 0.4.0 |
+|---|---|---|---|
+| The main job with TLS and a login, 10 s, 300,000 keys, no fault | p50 | 5.8, 5.8, 6.1 | 40.4, 7.7, 7.0 |
+| | p99 | 15.1, 14.8, 16.3 | 471, 18.7, 17.2 |
+| | Worst window | 17.9, 18.2, 18.9 | 729, 21.8, 19.2 |
+| | Strict, % | 100, 100, 100 | 86.24, 100, 100 |
+| | CPU per write outside the generators, µs | 151, 152, 156 | 201, 165, 157 |
+| | Of that, the routers; the leader | 67, 67, 69; 45, 45, 46 | 84, 83, 77; 41, 48, 45 |
+| | Steal, % | 0.3, 0.5, 1.9 | 8.1, 1.2, 0.1 |
+| The leader's ceiling: three nodes and six routers, 8 s | 1,000 writes/s; the target is 500 | **406, 396, 407** | 291, 288, 300 |
+| | p50; p99 | 19.5, 20.0, 19.5; 50, 51, 49 | 26.9, 26.9, 26.1; 68, 66, 65 |
+| | Strict, % | 99.99, 100, 100 | 100, 100, 100 |
+| | CPU per write, µs | 52, 52, 51 | 69, 70, 70 |
+| | Steal, % | 0.3, 0.8, 0.2 | 0.5, 2.7, 0.1 |
+| The peak of nine nodes with direct clients, 10 s | 1,000 writes/s; the target is 330 | **219, 232, 237** | 169, 210, 213 |
+| | p50; p99 | 35, 33, 33; 87, 80, 77 | 46, 37, 37; 117, 84, 82 |
+| | Strict, % | 92.63, 99.56, 99.71 | 90.13, 99.62, 99.88 |
+| | CPU per write, µs; busy cores | 103, 95, 93; 28.6, 28.2, 28.3 | 129, 103, 103; 26.6, 27.4, 27.7 |
+| | Steal, % | 0.7, 0.2, 0.1 | 0.2, 0.1, 0.1 |
+| Import of 2,000,000 rows of 1 KB into new keys, nine nodes | 1,000 rows/s; the target is 200 | 264, 271, 269 | 39, 45, 40 |
+| | Rows with a degraded receipt | 0, 1,542, 514 | 0, 0, 0 |
+| | CPU per row, µs: the importer; the busiest node | 17, 15, 15; 17, 16, 16 | 26, 22, 25; 19, 16, 20 |
+| | Steal, % | 0.2, 0, 0 | 0, 0, 0 |
+
+| `put` under `all`, 4,096 in flight, 10 s on one ext4 disk | 0.5.0 | 0.4.0 | Valkey 9.1.0 with `WAITAOF` |
+|---|---|---|---|
+| 1,000 writes/s | 171, 168, 165 | 165, 179, 157 | 77, 83, 61 |
+| p50; p99 | 21, 21, 19; 64, 66, 64 | 20, 19, 19; 61, 54, 62 | 46, 43, 52; 125, 118, 126 |
+| Server CPU per write, µs | 72, 73, 64 | 65, 64, 66 | 47, 44, 46 |
+| Steal, cores | 0.74, 0.27, 0.01 | 0.03, 0.03, 0.02 | 0, 0, 0 |
+
+The medians give **2.2 times** Valkey's rate, where the target is 4, and no gain over 0.4.0. The disk's rate was not recorded.
+
+These are the medians of one request at a time in three runs of 0.5.0, with no steal. The command line includes the start of its process.
+
+| Request | RESP | HTTP | Go client | Command line |
+|---|---|---|---|---|
+| `GET`, 200 B | 0.59, 0.57, 0.53 | 0.85, 0.83, 0.73 | 0.61, 0.55, 0.49 | 21, 19, 19 |
+| `GET`, 1 MiB | 4.9, 5.1, 4.3 | 8.8, 7.0, 6.9 | 3.2, 3.0, 2.8 | 33, 30, 29 |
+| `RANGE`, 10 rows | 0.65, 0.58, 0.61 | 1.04, 0.88, 0.87 | 0.67, 0.61, 0.64 | 20, 18, 19 |
+| `RANGE`, 10,000 rows | 26, 21, 18 | 52, 30, 30 | 46, 25, 26 | 104, 71, 78 |
+| `CHANGES`, 10,000 | 44, 38, 30 | 29, 23, 20 | 44, 42, 46 | 141, 113, 116 |
+| `PUT`, 200 B | 1.04, 1.04, 1.17 | 1.29, 1.26, 1.41 | 1.05, 1.05, 1.14 | 21, 20, 20 |
+| `PUT`, 1 MiB | 9.2, 6.1, 8.0 | 13.1, 9.5, 9.3 | 7.9, 6.7, 7.2 | 37, 34, 35 |
+| `TXN`, 1,000 puts | 5.3, 5.2, 4.8 | 7.0, 7.6, 9.0 | 5.4, 5.3, 5.5 | |
+| `PATCH`, 1 KiB | 1.07, 1.10, 1.07 | 1.38, 1.29, 1.28 | 1.09, 1.15, 1.09 | 22, 22, 20 |
+| `PATCH`, 1 MiB | 13.2, 13.2, 12.8 | 13.2, 12.7, 13.4 | 12.9, 12.4, 13.1 | 40, 33, 34 |
+| `QUERY`, 20 rows of 1 KiB | 0.90, 0.88, 0.83 | 1.29, 1.36, 1.23 | 1.00, 0.98, 0.87 | 23, 21, 18 |
+| `QUERY`, 1,000 rows | 10.6, 9.6, 10.5 | 18.2, 13.3, 15.4 | 13.1, 11.0, 11.5 | 47, 45, 40 |
