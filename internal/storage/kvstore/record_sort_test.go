@@ -150,3 +150,25 @@ func TestScanOfARecentStateReusesItsRuns(t *testing.T) {
 	require.Len(t, addKeys(1000).listRuns(keys), 1, "expected one run of both batches")
 	require.Same(t, &expected[0].records[0], &earlier.listRuns(keys)[0].records[0])
 }
+
+// A small value is in the chunk of its key. The last record of a chunk may end at any distance from the chunk's end.
+func TestArenaHoldsSmallValuesAtTheEndOfAChunk(t *testing.T) {
+	pool := make(chunkPool, 3)
+	defer pool.trimChunks(0)
+	key := []byte("four")
+	for valueBytes := range minSeparatedValueBytes + 2 {
+		for freeBytes := recordAlignment; freeBytes <= 2*minSeparatedValueBytes; freeBytes += recordAlignment {
+			tested, value := arena{pool: pool}, []byte(formatRowValue(uint64(freeBytes), valueBytes))
+			tested.allocateBytes(&tested.keys, chunkBytes-recordAlignment-freeBytes)
+			set := tested.addRecord(key, value[:valueBytes/2], value[valueBytes/2:], false)
+			deletion := tested.addRecord(key, nil, nil, true)
+			stored, isDelete := tested.getValue(set)
+			require.False(t, isDelete)
+			require.Equal(t, value, stored, "%d bytes of value, %d free bytes", valueBytes, freeBytes)
+			_, isDelete = tested.getValue(deletion)
+			require.True(t, isDelete)
+			require.Equal(t, [][]byte{key, key}, [][]byte{tested.getKey(set), tested.getKey(deletion)})
+			tested.releaseChunks()
+		}
+	}
+}
