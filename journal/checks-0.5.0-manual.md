@@ -31,7 +31,7 @@ Another model repeated the exercise after the monitor's third design, and wrote 
 | It guessed that a skip degrades only a rule that needs the replica, and when the grace period starts | The first guess was right: `ANY 8` had no transition. The skip comes at the timeout plus the grace period, counted from the last confirmation | Both are stated |
 
 The glossary lacked *late*, *skip*, *stall*, *fault*, *restore*, *transition*, *eligible* and *mirror*, and defined a hold for a step where the guide does so for a replica. *Fit* had no definition.
-About a dozen further sentences needed a second reading; the guide's section on the monitor, which had most of them, is rewritten. No third reader has tried the new text.
+About a dozen further sentences needed a second reading; the guide's section on the monitor, which had most of them, is rewritten.
 
 It then ran the guides' examples in the README's order, and the operators' commands for backups, archives, restores, `recover --in-place`, promotion, demotion, a wiped disk, users and certificates.
 It did not run the steps that need systemd, dm-crypt, S3, age, PostgreSQL or 0.4.0.
@@ -43,3 +43,15 @@ It did not run the steps that need systemd, dm-crypt, S3, age, PostgreSQL or 0.4
 | `config check` was shown without its required `--config`; a read replica's example had the HTTP port as its peer address | Corrected |
 | Only the store's notes said that 1 TB needs about 150,000 open files | The deployment page says so |
 | The changelog had the lower rate of `import` among the fixes, and listed F69 as fixed without its open part | Moved and qualified. No listed fix was found to be of a bug that 0.4.0 lacked; that was checked by reading, not by running 0.4.0 |
+
+## A third reader, of the monitor's section
+
+A third model read only that section, wrote down three predictions for `strict`, and then replayed the cases through the monitor. This check is model-written too.
+
+| Case | Its prediction | The replay | Change |
+|---|---|---|---|
+| One pause of 200 ms | Skipped from 22 ms until the pause ends; no hold and no event | Degraded for 175 ms; no event | None |
+| A replica is down for 30 s | Degraded for 30 s, the catch-up and 1 s; two transitions | 31.0 s; two transitions | None |
+| Faults of 2 s every 15 s, on different replicas | It could not tell whether the 13 s count from a fault's start or its end. If from the end: 3 s for each of two faults, and then a hold until about 75 s, which leaves room for the next degrade | From the end: faults every 14.5 s are repeated, and those every 14.7 s are not. The third was restored after 63 s, because only the later restores leave that room. 34% of the time is strict | Both rules are stated exactly, and both tables have this case |
+
+The section's replays predated F830, and [were repeated](scope-holds.md#the-third-design-a-limit-for-the-scope).

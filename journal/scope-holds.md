@@ -220,6 +220,18 @@ Their stalls come at exponential intervals unless a row says "exactly". The firs
 **The bold cells are the price.** Faults of different replicas, more than twice a minute, now keep a scope degraded, which is what a limit for the scope means. [F830](bugs/f830-limit-holds-a-scope-too-long.md) later raised the 4.3 to 34. The zone with the worst of both has moved to one replica that stalls for about 5% of the time.
 An update of six scopes takes 2.4 to 2.8 µs, against 1.9 to 2.3, in two alternated runs.
 
+**The guide's rows after F830.** They were replayed with the helpers of `trace_test.go`: a frame every 5 ms, 10 minutes, and `rand.NewPCG(seed, 2)` for seeds 1 to 3. The script of the table above was not kept, so its random stalls differ from these.
+The differences are within the spread of the seeds, except in the last row.
+
+| Trace | Strict receipts of each seed, % | Timeouts alone | Most transitions in the receipts; of the scope |
+|---|---|---|---|
+| One replica, 200 to 250 ms, every 7 s | 96.7, 92.0, 91.1 | 97.3 | 24; 5 |
+| Every 4 s | 60.6, 55.2, 47.0 | 95.1 | 30; 5 |
+| Every second | 0.4, 0.5, 0.6 | 81.2 | 5; 3 |
+| A random node, 150 to 300 ms, exactly every 2 s | 88.4, 88.7, 88.7 | 89.8 | 61; 2 |
+| Four replicas in turn, 450 ms exactly every 10 s | 1.9 | 95.7 | 3; 3 |
+| Four replicas in turn, 2 s exactly every 15 s | 34.2 | 86.8 | 5; 5 |
+
 ### Real processes
 
 Nine nodes on three saturated cores took 1,500 writes/s, with a new cluster for each run. The strict share includes about 4 s without the fault. No run had an error.
