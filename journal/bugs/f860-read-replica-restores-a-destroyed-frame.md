@@ -12,4 +12,16 @@ The read replica noticed that its history had diverged, and set its files aside,
 
 A first fix let only a node of a log grant return a frame. Four of the next 14,000 seeds failed with it, 1010058271, 1010064116, 1010065051 and 1010070063: while the history still contains the frame, a node that keeps it has not diverged.
 
-**Test.** `TestSeedsInWhichANodeRestartsWithADestroyedFrame`.
+**Test.** `TestSeedsInWhichANodeRestartsWithADestroyedFrame` and `TestOracleKeepsAReturnedFrameWhoseApplierHasLeftTheLogGrants`.
+
+## Review
+
+A model that did not write the fix read the trace of seed 1010022082 and the oracle.
+
+**The product kept its guarantees.** The image of `a1` was at most 22 ms old, so its rollback looks like a crash. The destroyed frame, at index 50, held only the `CONFLICT` of one request ID. No client got that reply, because it waits for the witness, so no loss record was due.
+`r2`, which had applied the frame, answered no read from the rollback until it had set its files aside. `r1` had only stored it, and truncated its log.
+
+**The oracle excuses no other frame.** It reverts again only a frame that a rollback of its sole holder has destroyed, and only once the history lacks it. That frame's acknowledged writes still go through `checkLostWrite`.
+
+**One gap is closed.** The fix asked who is in a log grant when the history drops the frame. So it would have excused the loss of a returned frame whose appliers had all been removed meanwhile, which the earlier oracle rejected.
+The oracle now also remembers that an applier was in a log grant when it applied the frame. No seed is known to reach that case.

@@ -55,7 +55,7 @@ func (o *oracle) revertDestroyedFrames(n *node) {
 func (o *oracle) revertAbandonedFrames() {
 	for _, frame := range slices.Backward(o.revertedFrames) {
 		if o.appliedFrames[frame.first.Index] == frame && !o.state.History.Contains(frame.first) &&
-			frame.appliers&newNodeSet(o.listMembers(o.isInLogGrant)...) == 0 {
+			!frame.wasAppliedInLogGrant && frame.appliers&newNodeSet(o.listMembers(o.isInLogGrant)...) == 0 {
 			o.revertFrame(frame, frame.appliers)
 		}
 	}
@@ -65,7 +65,7 @@ func (o *oracle) revertAbandonedFrames() {
 func (o *oracle) revertFrame(frame *loggedFrame, holders api.NodeSet) {
 	delete(o.appliedFrames, frame.first.Index)
 	o.recordDivergence(frame, holders)
-	frame.appliers = 0
+	frame.appliers, frame.wasAppliedInLogGrant = 0, false
 	for _, write := range frame.writes {
 		if write.isEffective() && write.appliedIndex >= frame.first.Index {
 			write.appliedIndex = 0

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -164,4 +166,20 @@ func TestSeedsInWhichANodeRestartsWithADestroyedFrame(t *testing.T) {
 		require.Nil(t, result.Failure)
 		require.Equal(t, divergenceCount, result.EventCounts["history_diverged"], "seed %d", seed)
 	}
+}
+
+// See journal/bugs/f860-read-replica-restores-a-destroyed-frame.md.
+func TestOracleKeepsAReturnedFrameWhoseApplierHasLeftTheLogGrants(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.commitWrite("all", newPut("bookings", "k", "1"))
+	s.runFor(time.Second)
+	frame := s.oracle.appliedFrames[slices.Max(slices.Collect(maps.Keys(s.oracle.appliedFrames)))]
+	s.oracle.revertedFrames = append(s.oracle.revertedFrames, frame)
+
+	current, faulty := s.state, *s.state
+	faulty.Grants, faulty.History = nil, nil
+	s.state = &faulty
+	s.oracle.revertAbandonedFrames()
+	s.state = current
+	require.Same(t, frame, s.oracle.appliedFrames[frame.first.Index])
 }
