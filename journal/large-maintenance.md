@@ -64,7 +64,9 @@ So scans are as fast as before. A batch is about a millisecond of work, which ma
 | Backup and `verify` together | 222 and 205 s for 24 million rows, at a typical p99 of 10.4 ms | **Not run** |
 
 Both had the two removed changes. The second run reached its time limit before the new node was removed. The source then waited for that node, as it must, and served no backup. Its rebuild's p99 was lost too.
-So no store of 50 GB has been backed up or verified to the end. At the first column's rate, 2 billion rows take about 5 hours.
+
+A third run, at 110574ef, finished both together on a store of 49.1 GB with 62.5 million rows, in 4,800 MiB. It took 20,000 writes/s on 15 cores that other tests shared, with 0.5% steal.
+The backup wrote 43.3 GB in 446 s, and `verify` took 530 s. No write failed, and the typical p99 was 13.1 ms, against 14.2 directly after the preload. At that rate, 2 billion rows take about 5 hours.
 
 The script first added a voting node, and every local rebuild ended in refusals, before these changes too. That is F780. The script now adds a read replica.
 

@@ -10,7 +10,7 @@ The read replica noticed that its history had diverged, and set its files aside,
 
 **Fix.** The oracle reverts such a frame again when the history drops it, unless a node of a log grant has applied it. The holder has then diverged, like a node that applies the frame after the rollback, and its final state is still compared with the cluster's.
 
-A first fix let only a node of a log grant return a frame. Four of the next 14,000 seeds failed with it, 1010058271, 1010064116, 1010065051 and 1010070063: while the history still contains the frame, a node that keeps it has not diverged.
+A first fix let only a node of a log grant return a frame. Six of the next 20,000 seeds failed with it, 1010058271, 1010064116, 1010065051, 1010070063, 1010075502 and 1010076220: while the history still contains the frame, a node that keeps it has not diverged.
 
 **Test.** `TestSeedsInWhichANodeRestartsWithADestroyedFrame` and `TestOracleKeepsAReturnedFrameWhoseApplierHasLeftTheLogGrants`.
 
