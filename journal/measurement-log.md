@@ -1134,3 +1134,34 @@ These are the medians of one request at a time in three runs of 0.5.0, with no s
 | `PATCH`, 1 MiB | 13.2, 13.2, 12.8 | 13.2, 12.7, 13.4 | 12.9, 12.4, 13.1 | 40, 33, 34 |
 | `QUERY`, 20 rows of 1 KiB | 0.90, 0.88, 0.83 | 1.29, 1.36, 1.23 | 1.00, 0.98, 0.87 | 23, 21, 18 |
 | `QUERY`, 1,000 rows | 10.6, 9.6, 10.5 | 18.2, 13.3, 15.4 | 13.1, 11.0, 11.5 | 47, 45, 40 |
+
+### The main job against 0.4.0
+
+4d058ec8 against bbe9588a, on a VM with **7 to 29% steal**, so these runs describe a starved machine. 0.4.0 ran with `--skip-cluster-checks`. Every check that ran passed.
+
+```sh
+quorate dev --dir /dev/shm/q --no-proxy --routers 6 --set log_retention=256MiB &
+quorate bench --dir /dev/shm/q --connections 60000 --rate 90000 --duration 90s --warmup 3s --quiet --json --output result.json \
+    --fault 'pause replica@15s+4s' --fault 'kill leader@55s+5s' | jq -r --arg name main -f format-result.jq
+jq -r -f format-timeline.jq result.json
+```
+
+| Measure | 0.5.0 | 0.4.0 |
+|---|---|---|
+| Steal, % | 7.3, 22.0, 18.8 | 29.3, 9.4, 16.0 |
+| 1,000 writes/s served | 90, 90, 90 | 60.1, 87.8, 79.8 |
+| Refusals; there was no other error | 0, 0, 0 | 2,932,340; 215,472; 998,975 |
+| p50 | 6.7, 15.9, 17.7 | 483, 15.2, 40.4 |
+| p99, including the failover | 47.6, 120, 533 | ∞, ∞, ∞ |
+| p99.9 | 266, 455, 893 | ∞, ∞, ∞ |
+| Median of the 100 ms intervals' p99 | 15.2, 35.8, 42.0 | ∞, 36.4, 94.2 |
+| Highest p99 of any 100 ms in the first 50 s | 135, 344, 1,212 | ∞, 860, 1,425 |
+| The same from the pause to 15 s after it | 135, 106, 1,212 | ∞, 65, 287 |
+| Worst window from 1 s before the pause to 15 s after it | 112, 81, 1,131 | ∞, 48, 270 |
+| Worst window before the leader's kill | 112, 307, 1,131 | ∞, 811, ∞ |
+| Worst window of the whole run | 311, 582, 1,131 | ∞, ∞, ∞ |
+| Write gap | 218, 216, 207 | 276, 201, 219 |
+| Strict receipts outside the faults, % | 99.85, 97.86, 99.25 | 61.69, 95.53, 90.01 |
+| CPU per write outside the generators, µs | 148, 146, 150 | 231, 188, 192 |
+
+The worst window of 0.5.0's third run began at 18.3 s, just before the replica resumed, and that of its first run before the kill at 16.2 s, during the pause. Steal was recorded only for whole runs, so neither is diagnosed.
