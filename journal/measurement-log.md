@@ -1165,3 +1165,28 @@ jq -r -f format-timeline.jq result.json
 | CPU per write outside the generators, µs | 148, 146, 150 | 231, 188, 192 |
 
 The worst window of 0.5.0's third run began at 18.3 s, just before the replica resumed, and that of its first run before the kill at 16.2 s, during the pause. Steal was recorded only for whole runs, so neither is diagnosed.
+
+### The six faults
+
+0a16eb6f, as three calls of `run-faults.sh /dev/shm/q PREFIX` with `REPETITIONS` 4, 3 and 3. No run had an error or a failed check; the script omits the final scans.
+
+| Fault | Median window | Worst window of each run (steal, %) | Runs over 30 | Runs under 99.9% strict |
+|---|---|---|---|---|
+| Kill | 19.9 | 86 (20), 42.5 (11.9), 31.7 (14.8), 27.1 (4.3), 19.5 (0.3), 18.7 (0.1), 20.2 (0), 19.7 (0.1), 19.5 (0), 18.9 (0) | 3 | 4 |
+| Pause | 21.6 | 65 (21.1), 31.5 (14.7), 22.3 (7.6), 22 (5.1), 19.2 (0.1), 20.7 (0.1), 22 (0), 21.2 (0.1), 19.7 (0), 19.2 (0) | 2 | 0 |
+| Slow disk | 20.9 | 43.5 (16.9), 26.4 (14.5), 21.2 (1.6), 22.5 (5.1), 18.9 (0), 20.5 (0), 20.5 (0), 18.9 (0), 21.2 (0.1), 19.7 (0) | 1 | 0 |
+| Slow link | 20.9 | 19.7 (1.7), 22.5 (2.6), 23 (1), 20.5 (0.2), 21.2 (0), 24.6 (0.1), 22 (0), 18.9 (0), 18.7 (0), 19.2 (0) | 0 | 0 |
+| Bandwidth cap | 23.8 | 25.6 (1.6), 25.3 (4), 25.3 (0.4), 24.6 (0.2), 23.8 (0), 23.6 (0), 23.6 (0), 23.6 (0), 22.8 (0), 23.8 (0.1) | 0 | 0 |
+| Flapping | 21.2 | 21.5 (4.9), 22 (1.2), 21.2 (0.4), 20.5 (0.3), 21.5 (0.1), 21.2 (0.1), 20.5 (0), 20.2 (0), 22 (0.1), 21 (0) | 0 | 0 |
+
+Every median meets the target of 25. **6 of 60 runs missed the target of 30.** The 53 runs with under 10% steal had 18.7 to 27.1, and the other 7 had 26.4 to 86.
+**The four kills of the first call had 66 to 97% strict receipts,** at 4 to 20% steal; the six on a quiet machine had 100%. A restart that outlasts the 4 s of recovery time would explain that, as [before](#a-killed-replicas-late-restore), but it was not examined.
+
+| Fault | p50 of each run | p99 | Start of the worst window, s | Strict, % |
+|---|---|---|---|---|
+| Kill | 18.7, 7.7, 7.6, 5.7, 4.4, 4.3, 4.1, 4.2, 4.2, 3.8 | 67.6, 28.2, 24.6, 19.5, 12.4, 12.9, 11.6, 12.4, 12.8, 11.1 | 0.2, 6.5, 5.3, 6.3, 1.1, 1.1, 1.1, 1.1, 1.4, 1.1 | 83.5, 66.43, 96.92, 65.63, 100, 100, 100, 100, 100, 100 |
+| Pause | 13.4, 7.9, 6, 6, 4.5, 4.5, 4.2, 4.4, 4.2, 4.2 | 44.5, 23.8, 17.7, 18.2, 13.1, 13.2, 12.5, 12.8, 11.9, 12.5 | 4.7, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1 | 100, 100, 100, 100, 100, 100, 100, 100, 100, 100 |
+| Slow disk | 9, 7.9, 5.2, 5.5, 4.5, 4.5, 4.4, 4.5, 4.5, 4.2 | 33.8, 22.5, 16, 15.9, 13.7, 13.3, 13.8, 13.2, 13.6, 12.2 | 7.9, 4.4, 5, 1.6, 1.5, 1.1, 1.1, 1.5, 1.1, 1.1 | 99.9, 100, 100, 100, 100, 100, 100, 100, 100, 100 |
+| Slow link | 5.7, 6.2, 5.5, 5.4, 4.6, 5, 4.7, 4.5, 4.6, 4.4 | 15.7, 17.4, 15.4, 16, 12.9, 16, 12.3, 12.7, 12.9, 11.6 | 1.1, 1.2, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.6, 1.1 | 99.99, 100, 100, 99.98, 100, 99.98, 100, 100, 100, 100 |
+| Bandwidth cap | 5.6, 5.9, 5.2, 5.1, 4.7, 4.7, 4.9, 4.5, 4.8, 4.8 | 15.7, 16.6, 14.6, 15, 13.8, 13.4, 14.6, 12.9, 13.8, 14.3 | 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1 | 100, 100, 100, 100, 100, 100, 100, 100, 100, 100 |
+| Flapping | 5.9, 5.7, 5.4, 5.1, 4.4, 5.1, 4.7, 4.5, 5.1, 4.5 | 16.6, 16.4, 16.1, 14.7, 12.4, 15.1, 14, 13.2, 15.6, 14 | 4.1, 4.6, 1.1, 1.1, 4.1, 1.6, 4.6, 4.1, 4.1, 3.1 | 100, 100, 100, 100, 100, 100, 100, 100, 100, 100 |
