@@ -66,6 +66,30 @@ Eight runs raised an alarm, seven of them among the first 16. Each was traced in
 | A restore to a position had a later row of the feed | 1 | That write was suspended at the position, which a restore [includes](point-in-time-recovery.md#suspended-writes) |
 | Three commands had no reply for 10 s | 1, one of the six | They used keys of a scope that waits 6 s, across a failover. The cores were saturated, and lease renewals took up to 2 s. What each waited for was not traced, and the check is unchanged |
 
+## The release candidate
+
+A further 34 runs checked 0a16eb6f. They are not in the tables above. The 33 that passed had 2,440,731 commands, 477,245 commits and 2,554 faults, of which 125 were power losses.
+Sixteen acknowledged writes were lost with their disks, and all were listed. The other run ended with "the cluster does not recover".
+
+That run had four data nodes and a witness, and two of its faults overlapped:
+
+| Time | Event |
+|---|---|
+| 4.8 s | The leader a1 and a2 are cut off |
+| 5.0 s | b2 leads with b1 and the witness. It then opens the log grant `ALL OF HALF THE DATA NODES` for b1 and b2 |
+| 6.9 to 7.1 s | b1 and b2 are killed and wiped. a1 and a2 learn of that epoch only at about 10 s |
+| 10.5 s | b1 joins as a new incarnation. b2 never does, because its old disk may hold the only current log |
+| 80 s | All five nodes run, and there is no leader |
+
+This breaks an [assumption](../docs/guide/guarantees.md#assumptions): while half of the data nodes hold the only current log, that half keeps it. The cluster then stops until `quorate recover`, as it did.
+The harness expects every run without `-destroy` to heal by itself, and it wipes half of the data nodes without looking at the grants. It is unchanged.
+The lag limit of 19f9c5d4 had no part in it, since no node was added or promoted.
+
+The record of that run, 27,126 commands, is **not checked**. The checker needs the final feed, which a cluster without a leader does not serve, and the disks were not kept.
+
+A script then produced the same state on the same build, in one run: pause a1 and a2, write on b1 and b2, and wipe both. `declare-lost b2` changed nothing. `recover` from a1 and a2 kept the earlier write,
+reported the later one's epoch in `LOSSES`, and the new cluster committed under `all`. But neither `status` nor any log names `recover` in that state, which is [F875](bugs/f875-status-omits-recover.md).
+
 ## The checker can fail
 
 It rejects all 29 corruptions of a valid record, two of them under another check's name. It also detects seven defects in a copy of the product:

@@ -1,0 +1,13 @@
+# F875: `status` does not name `recover` after half of the data nodes lose the only current log
+
+**Open.** The outage is by design, but the operator is not told how to end it. The runbook describes the state.
+
+**Found by** [the recorded histories of 0a16eb6f](../checks-0.5.0-promises.md#the-release-candidate), and reproduced once on real processes.
+
+**How it shows.** On four data nodes and a witness, pause a1 and a2 until `status` lists the grant `ALL OF HALF THE DATA NODES`. Kill b1 and b2, start them empty, and resume a1 and a2.
+`status` shows every data node as `reachable`, and says only that the epoch "has no write leader yet". If there is a fence, its text still says that a restart of the nodes loses nothing.
+
+**Cause.** `State.AcceptsJoin` refuses the second empty node, because its disk may only be unmounted. The control state therefore still counts that disk as intact,
+and `FindIrreplaceableNodes`, on which the warning that names `recover` depends, returns no node. The refused node logs nothing. A grant of a single node has its own warning, so two data nodes are not affected.
+
+**Not fixed** because it was found after the release's last change of code. `status` could give that warning for every log grant of half of the data nodes. It has no test.
