@@ -77,3 +77,18 @@ Once the cleaner runs, **a store writes 1,380 bytes per write, and a node 1,720 
 ## On the release's code
 
 **Question for separate machines.** Since that run the monitor, the routers' replies, the restart and the store's readahead have changed. Does the release serve the same 30 minutes without a refusal, and with which share of strict receipts?
+
+No: **0.86% of the requests were refused,** against 0.10% before. It is one run of the same command at 110574ef, on other machines. 209 million replies and 75,882 rows passed their checks; the replicas were not compared.
+
+| | Small data on the same machines, 25 s directly before | This run |
+|---|---|---|
+| p50; p99, ms | 38; 122, under the first leader | 27; 565 |
+| The median of each 100 ms interval's p99, after the first minute | | 63 |
+| Strict receipts | 47% | 36% |
+
+| Refusals | When |
+|---|---|
+| 1,497,000 | From 7 to 58 s. The first leader served about 60,000 writes/s, and then handed over. Its successor served all of them at once, with a median of 24 ms. That is [F870](bugs/f870-starved-leader-stays.md) |
+| 33,000 | For 3 s, two and a half minutes after the wipe and 80 s after the wiped node had installed its copy. The leader had no steal then. Not diagnosed |
+
+The wiped node copied 15.4 GB in 70 s. The switchover caused no refusal, and its worst interval had a p99 of 295 ms.

@@ -65,6 +65,17 @@ The leader now ends a frame at a chunk's size if it uses relays, or knows a limi
 
 With the chosen change, 392 seeds take at most 2.1 s. The other 8 are those in which the backlog is served instead of refused: [F840](f840-backlog-of-a-pause-is-refused.md). Three of them are among the first 200.
 
-**Cost.** Such a leader cuts a burst into up to four times as many frames, and encodes uncompressed ones in its loop instead of on a worker. That was not measured on machines. A leader whose link has never been a limit is unchanged.
+**Cost.** Such a leader cuts a burst into up to four times as many frames, and encodes uncompressed ones in its loop instead of on a worker. A leader whose link has never been a limit is unchanged.
+
+On separate machines at 90,000 writes/s, that cost was too high. These are alternated runs of 20 s against 110574ef, which has the large frames. The two sets of machines differ, and both had up to 4.6 cores of steal on a replica.
+
+| Frames | p99, ms | Of 110574ef | The leader's loop was busy, % | Of 110574ef |
+|---|---|---|---|---|
+| 64 KiB, on a leader with 0.9 to 2.1 cores of steal | 492, 221, 434 | 426, 145, 152 | 88, 86, 89 | 83, 83, 80 |
+| **At least 8 ms of the log's rate,** on one with up to 0.5 | 82, 69, 90 | 34, 74, 36 | 57, 64, 51 | 62, 62, 49 |
+
+A slow loop normally recovers by cutting fewer frames, and the fixed size prevented that: the leader synced 410 to 470 times a second instead of 210 to 310. So the limit now grows with the rate, and is about the old one at 30 MB/s.
+The second set shows the same load of the loop, but its leader was not short of CPU. Its p99 follows the strict share, which was 62, 30 and 78% against 4, 23 and 28%, so it cannot show that the latency is restored.
+It ran with the fan-out's own estimate of the rate. That follows a burst at once, and failed `TestRelaysForwardABurstInSmallMessages`, so the code takes the rate of the last seconds, which is the same under a steady load.
 
 **Tests.** `TestBacklogOfAGatewayDoesNotFloodSlowLinks`, which now allows 4 s instead of 7, and `TestRelaysForwardABurstInSmallMessages`.

@@ -75,12 +75,15 @@ func (s *Sender) getRelayedChunkBytes() int { return s.log.options.WindowBytes/r
 
 // LimitFrameBytes returns the size at which the leader ends a frame, which is at most maxBytes. A chunk holds whole
 // frames, so relays need frames of about its size. That includes direct fan-out with a known limit, because a burst is
-// framed before it changes the route. See journal/bugs/f252-slow-recovery-from-a-backlog.md.
+// framed before it changes the route. Links that sustain a high rate copy a larger frame quickly, and smaller ones would
+// cost the leader's loop its spare time. See journal/bugs/f252-slow-recovery-from-a-backlog.md.
 func (s *Sender) LimitFrameBytes(maxBytes int) int {
-	if f := s.fanOut; f == nil || (f.getRoute() == FanOutDirect && f.policy.limitRates[levelDirect] == 0) {
+	const maxCopyDuration = 8 * time.Millisecond
+	f := s.fanOut
+	if f == nil || (f.getRoute() == FanOutDirect && f.policy.limitRates[levelDirect] == 0) {
 		return maxBytes
 	}
-	return min(maxBytes, s.getRelayedChunkBytes())
+	return min(maxBytes, max(s.getRelayedChunkBytes(), int(f.progress.throughput.AppendRate*maxCopyDuration.Seconds())))
 }
 
 func (f *fanOut) observeConfirm(now host.Time, from api.NodeID, confirm *Confirm) {

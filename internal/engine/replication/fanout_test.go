@@ -104,3 +104,12 @@ func TestBacklogIsRelayedInSmallChunks(t *testing.T) {
 		require.LessOrEqual(t, len(message.Shard.Data), maxChunkBytes)
 	}
 }
+
+func TestRelayedFramesGrowWithTheLogRate(t *testing.T) {
+	const maxBytes = 256 << 10
+	f := newLeaderFixture(t, Options{FanOut: FanOutStripe})
+	for rate, expectedBytes := range map[float64]int{1e5: f.sender.getRelayedChunkBytes(), 1e7: 80_000, 1e8: maxBytes} {
+		f.progress.throughput.AppendRate = rate
+		require.InDelta(t, expectedBytes, f.sender.LimitFrameBytes(maxBytes), 1, "rate %v", rate)
+	}
+}
