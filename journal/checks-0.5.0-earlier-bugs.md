@@ -9,8 +9,10 @@ The cases that did not pass also ran on release 0.4.0. A case whose setup fails 
 | 95fae6ca with the fix of F387 (a4ae58ee) | 135 | 2 | 6 |
 | fe894022, once, ten at a time | 126 | 2 | 15 |
 | cfadacc7, once, four at a time on four cores | 124 | 3 | 16 |
+| 0a16eb6f, the release candidate, once, ten at a time | 125 | 3 | 15 |
 
-In the last run, F59 and the two limits of F91 and F92 below showed their bugs. The sixteenth failed setup is F47's flood of `PING`s, which pins its processes to six cores. A copy that uses four passed.
+In the last two runs, F59 and the two limits of F91 and F92 below showed their bugs. On the release candidate, 17 of the 18 adapted cases passed. F1's `overwrite` failed its setup, because a repaired node had closed the connection of its last trial.
+It now repeats such a trial, and then passed three times. The sixteenth failed setup at cfadacc7 is F47's flood of `PING`s, which pins its processes to six cores. A copy that uses four passed.
 
 The cases of F292, F296 to F298 and F305 to F307 passed both times. So did a separate one for F308: with groups 30 ms apart, no booking failed after a kill, beside `majority`, `async` or `group_strict` writes. F299 to F304 have no such case.
 

@@ -88,7 +88,7 @@ The lag limit of 19f9c5d4 had no part in it, since no node was added or promoted
 The record of that run, 27,126 commands, is **not checked**. The checker needs the final feed, which a cluster without a leader does not serve, and the disks were not kept.
 
 A script then produced the same state on the same build, in one run: pause a1 and a2, write on b1 and b2, and wipe both. `declare-lost b2` changed nothing. `recover` from a1 and a2 kept the earlier write,
-reported the later one's epoch in `LOSSES`, and the new cluster committed under `all`. But neither `status` nor any log names `recover` in that state, which is [F875](bugs/f875-status-omits-recover.md).
+reported the later one's epoch in `LOSSES`, and the new cluster committed under `all`. But neither `status` nor any log named `recover` in that state, which was [F875](bugs/f875-status-omits-recover.md).
 
 ## The checker can fail
 

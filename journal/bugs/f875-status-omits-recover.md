@@ -1,6 +1,6 @@
 # F875: `status` does not name `recover` after half of the data nodes lose the only current log
 
-**Open.** The outage is by design, but the operator is not told how to end it. The runbook describes the state.
+**Fixed.** The outage is by design, but the operator was not told how to end it.
 
 **Found by** [the recorded histories of 0a16eb6f](../checks-0.5.0-promises.md#the-release-candidate), and reproduced once on real processes.
 
@@ -10,4 +10,6 @@
 **Cause.** `State.AcceptsJoin` refuses the second empty node, because its disk may only be unmounted. The control state therefore still counts that disk as intact,
 and `FindIrreplaceableNodes`, on which the warning that names `recover` depends, returns no node. The refused node logs nothing. A grant of a single node has its own warning, so two data nodes are not affected.
 
-**Not fixed** because it was found after the release's last change of code. `status` could give that warning for every log grant of half of the data nodes. It has no test.
+**Fix.** While there is no leader, `status` names the holders of a log grant of half of the data nodes, and says to run `recover` if all of their disks are lost. The fence's text is unchanged.
+
+**Test.** `TestStatusWithoutALeaderNamesTheHalfThatHoldsTheLog`.

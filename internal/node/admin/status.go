@@ -286,6 +286,12 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 			leaderStatusTimeout, requirement))
 	}
 	for _, grant := range state.Grants {
+		// The last holder is not admitted with an empty disk, so FindIrreplaceableNodes does not show their loss.
+		if count := grant.Eligible.Count(); state.Leader == api.NoNode && grant.IsLogGrant() && count > 1 &&
+			2*count == state.GetTopology().GetNodes().Count() {
+			warnings = append(warnings, fmt.Sprintf("The only current log may be on %s. If all of those disks are lost or "+
+				"damaged, keep every node's files and run `quorate recover`.", state.FormatNodes(grant.Eligible)))
+		}
 		for node := range grant.Eligible.All() {
 			if single := api.NodeSet(0).With(node); grant.IsLogGrant() && grant.Rule.IsMetBy(single) {
 				warnings = append(warnings,

@@ -3,6 +3,7 @@ package admin_test
 import (
 	"context"
 	"encoding/json"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
+	"github.com/tervola/quorate/internal/scope"
 )
 
 // restartingCluster has a leader that lists a2 as streaming until a2 has been probed, and then as laterState.
@@ -55,4 +57,30 @@ func TestExitedReplicaIsNotStreaming(t *testing.T) {
 			require.Equal(t, test.expectedState, status.Nodes[1].State)
 		})
 	}
+}
+
+// reachableCluster has no leader, but every member answers probes.
+type reachableCluster struct{ *mockCluster }
+
+func (reachableCluster) ProbeNode(context.Context, *metadata.Member) (admin.Health, error) {
+	return admin.Health{Epoch: 1}, nil
+}
+
+func TestStatusWithoutALeaderNamesTheHalfThatHoldsTheLog(t *testing.T) {
+	cluster := newMockCluster(t)
+	cluster.Handler = admin.New(reachableCluster{cluster})
+	members := []metadata.Member{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}, {Name: "b1", Group: "b"}, {Name: "b2", Group: "b"}}
+	state, err := metadata.NewState("cluster", members, nil, nil)
+	require.NoError(t, err)
+	cluster.state = state
+	getWarnings := func() string {
+		return strings.Join(runOperation[api.ClusterStatus](t, cluster, api.AdminStatus, "{}").Warnings, "\n")
+	}
+	nodes := state.GetTopology().GetNodes()
+	state.Grants = []metadata.Grant{{Rule: scope.NewRule("MAJORITY CLUSTER", nodes, 3), Eligible: nodes}}
+	require.NotContains(t, getWarnings(), "recover")
+
+	half := api.NodeSet(0).With(state.FindMember("b1").ID).With(state.FindMember("b2").ID)
+	state.Grants = append(state.Grants, metadata.Grant{Rule: scope.NewRule("ALL OF HALF THE DATA NODES", half, 2), Eligible: half})
+	require.Regexp(t, "The only current log may be on b1.*b2.* run `quorate recover`", getWarnings())
 }
