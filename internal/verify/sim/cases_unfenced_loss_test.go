@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// rollBackUnfencedWrite leaves a1 with a table grant for events and a log grant of its own. b1 then acknowledges a put
+// to bookings under the log grant. a1 stops, and gets an image from before that write.
+func (s *scenario) rollBackUnfencedWrite() api.Position {
+	leader := s.findNode("a1")
+	s.confineLog("a1")
+	s.commitUnsafeWrite("b1", "k", "1")
+	s.startCall("a1", newWrite("strict", newPut("bookings", "k", "1")))
+	s.requireCondition(func() bool { return s.meetsLogGrant(api.NodeSet(0).With(leader.slot)) })
+	s.runFor(50 * time.Millisecond)
+	leader.setStalled(true, host.QueueControl)
+	s.runFor(5 * time.Millisecond)
+	image := s.takeImage(leader)
+	write := newIDWrite("alice", "lost", "async", newPut("bookings", "other", "2"))
+	position := s.requireSuccess(s.startCall("b1", write)).Receipt.Position
+	s.runFor(5 * time.Millisecond)
+	s.killNodes("a1")
+	leader.rollBackDisk(image)
+	leader.setStalled(false, host.QueueControl)
+	s.network.removeAllFaults()
+	return position
+}
+
+// F880: the fence lists only events, but the rollback also takes a write to bookings.
+func TestLossRecordNamesUnfencedTablesAfterARollbackOfTheOnlyCurrentLog(t *testing.T) {
+	for _, losesGateway := range []bool{false, true} {
+		t.Run(fmt.Sprint("losesGateway=", losesGateway), func(t *testing.T) {
+			s := newScenario(t, twoDataNodes)
+			position := s.rollBackUnfencedWrite()
+			if losesGateway {
+				s.killNodes("b1")
+			}
+			s.startNodes("a1,b1")
+			s.waitForElection(2)
+			require.Equal(t, []api.TableID{s.state.FindTable("events").ID}, s.state.FindFence(1).GetTables())
+			s.requireLift()
+			if losesGateway {
+				require.Len(t, s.state.LossChecks, 1)
+				s.runFor(10 * time.Minute)
+			}
+			s.requireLossBefore(position, losesGateway)
+			require.Contains(t, s.state.Losses[0].Tables, s.state.FindTable("bookings").ID)
+		})
+	}
+}
