@@ -15,7 +15,11 @@ const groupScopeName = "group_strict"
 // the rest is no majority of it. If another group is whole, writes under groupScopeName must commit again.
 func (s *simulation) requireGroupFloor() {
 	s.healAllExcept()
-	if len(s.state.GetTopology().Groups) < 2 || !s.waitUntil(progressTimeout/3, s.isRecovered) {
+	// The state names a restarted leader until the failover begins, which a clock fault that outlasts the heal can delay.
+	hasRunningLeader := func() bool {
+		return s.isRecovered() && s.findLeader().isRunning() && s.findLeader().process.view.Run == s.state.LeaderRun
+	}
+	if len(s.state.GetTopology().Groups) < 2 || !s.waitUntil(progressTimeout/3, hasRunningLeader) {
 		return
 	}
 	// The restarted nodes become certain of their logs, and the grants widen.

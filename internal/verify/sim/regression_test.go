@@ -183,3 +183,11 @@ func TestOracleKeepsAReturnedFrameWhoseApplierHasLeftTheLogGrants(t *testing.T) 
 	s.state = current
 	require.Same(t, frame, s.oracle.appliedFrames[frame.first.Index])
 }
+
+// F881: the leader has restarted before the heal, and its failover begins 3 s after it.
+func TestGroupFloorCheckAwaitsTheFailoverOfARestartedLeader(t *testing.T) {
+	t.Parallel()
+	result := RunSeed(1010186488, nil)
+	require.Nil(t, result.Failure)
+	require.Equal(t, 1, result.EventCounts["served_without_group_majority"])
+}
