@@ -1190,3 +1190,31 @@ Every median meets the target of 25. **6 of 60 runs missed the target of 30.** T
 | Slow link | 5.7, 6.2, 5.5, 5.4, 4.6, 5, 4.7, 4.5, 4.6, 4.4 | 15.7, 17.4, 15.4, 16, 12.9, 16, 12.3, 12.7, 12.9, 11.6 | 1.1, 1.2, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.6, 1.1 | 99.99, 100, 100, 99.98, 100, 99.98, 100, 100, 100, 100 |
 | Bandwidth cap | 5.6, 5.9, 5.2, 5.1, 4.7, 4.7, 4.9, 4.5, 4.8, 4.8 | 15.7, 16.6, 14.6, 15, 13.8, 13.4, 14.6, 12.9, 13.8, 14.3 | 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1, 1.1 | 100, 100, 100, 100, 100, 100, 100, 100, 100, 100 |
 | Flapping | 5.9, 5.7, 5.4, 5.1, 4.4, 5.1, 4.7, 4.5, 5.1, 4.5 | 16.6, 16.4, 16.1, 14.7, 12.4, 15.1, 14, 13.2, 15.6, 14 | 4.1, 4.6, 1.1, 1.1, 4.1, 1.6, 4.6, 4.1, 4.1, 3.1 | 100, 100, 100, 100, 100, 100, 100, 100, 100, 100 |
+
+### The main job against 0.4.0 and the first version
+
+The job of [the set above](#the-main-job-against-040), on another VM. fa5c2ac, bbe9588a and 1eebd3eb ran in that order, three times. Steal was heavy until the end of fa5c2ac's second run, and at most 0.1% in the last five runs.
+fa5c2ac is the first working version. It has no routers, so its `quorate dev` had no `--routers`, and its clients connected to the nodes. Both older versions ran with `--skip-cluster-checks`. Every check that ran passed.
+
+| Measure | 0.5.0 | 0.4.0 | fa5c2ac |
+|---|---|---|---|
+| Steal, % | 11.8, 0.1, 0.1 | 16.4, 0.1, 0.1 | 6.4, 11.9, 0 |
+| 1,000 writes/s served | 90, 90, 90 | 84.5, 90, 90.1 | 29.6, 27.4, 42.8 |
+| Requests that succeeded, % | 100, 100, 100 | 93.9, 100, 100 | 33.4, 30.9, 48.0 |
+| Refusals | 0, 0, 0 | 541,978; 0; 0 | 5,930,554; 6,156,797; 4,637,236 |
+| Other errors | None | None | 3,962 `UNKNOWN` and 16 `UNANSWERED` in the first run |
+| p50 | 8.3, 4.7, 4.4 | 92.2, 6.5, 6.0 | ∞, ∞, ∞ |
+| p99, including the failover | 73.7, 14.5, 13.4 | ∞, 182, 77.8 | ∞, ∞, ∞ |
+| p99.9 | 352, 219, 166 | ∞, 496, 373 | ∞, ∞, ∞ |
+| Median of the 100 ms intervals' p99 | 19.2, 12.4, 11.6 | 256, 14.1, 13.7 | ∞, ∞, ∞ |
+| Highest p99 of any 100 ms in the first 50 s | 73.7, 25.3, 35.8 | ∞, 54.8, 32.0 | ∞, ∞, ∞ |
+| The same from the pause to 15 s after it | 29.2, 25.3, 26.4 | 223, 28.2, 26.6 | ∞, ∞, ∞ |
+| Worst window from 1 s before the pause to 15 s after it | 22.3, 20.0, 21.0 | 184, 23.8, 22.3 | ∞, ∞, ∞ |
+| Worst window before the leader's kill | **55.8**, 20.0, 21.0 | ∞, 43.0, 26.4 | ∞, ∞, ∞ |
+| Worst window of the whole run | 447, 252, 201 | ∞, 664, 557 | ∞, ∞, ∞ |
+| Write gap | 184, 205, 170 | 236, 277, 238 | 1,921, 705, 661 |
+| Strict receipts outside the faults, % | **99.53**, 99.95, 100 | 73.08, 99.92, 99.94 | 6.11, 5.88, 5.39 |
+| CPU per served write outside the generators, µs; the target is 115 | **146, 149, 143** | 196, 185, 189 | 689, 661, 547 |
+
+Each finite worst window of a whole run is at the failover. For 0.5.0 it is 2.4, 1.23 and 1.18 times the write gap, where the target is 1.3.
+The window of 55.8 began at 11.5 s, before the pause. On a quiet machine, the windows of 0.4.0 and 0.5.0 at the pause differ by only 1 to 4; the gains are in the failover, the median and the CPU time.
