@@ -188,7 +188,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Cost of the safeguards](cost-of-safeguards.md) | The main job against release 0.1.0, with profiles |
 | [Code review](code-review.md) | A model-written review of the server |
 | [Independent check](independent-check.md) | A model-written check of each promise, and of changed tests |
-| Checks of 0.5.0 | Model-written checks of [final errors](checks-0.5.0-errors.md), [images and upgrades](checks-0.5.0-images.md), [losses](checks-0.5.0-losses.md), [the stalled leader](checks-0.5.0-stalled-leader.md), [its successor](checks-0.5.0-successor-check.md), [the request path](checks-0.5.0-request-path.md), [shared links](checks-0.5.0-links.md), [the value log](checks-0.5.0-value-log.md), [the store and its memory](checks-0.5.0-store.md), [its denser indexes](checks-0.5.0-dense-indexes.md), [its last speed changes](checks-0.5.0-store-speed.md), [documents and indexes](checks-0.5.0-documents.md), [histories](checks-0.5.0-histories.md), [each promise](checks-0.5.0-promises.md), [read replicas](checks-0.5.0-replicas.md), [the feed](checks-0.5.0-feed.md), [the two-clock lease and replaced tests](checks-0.5.0-two-clock-lease.md), [the test suite](checks-0.5.0-test-suite.md), [the monitor's tests](checks-0.5.0-monitor.md), [import, encryption, the audit log and the diagnostics](checks-0.5.0-operations.md), [reads, index rebuilds and queues](checks-0.5.0-reads.md), [earlier bugs](checks-0.5.0-earlier-bugs.md), [the last changes](checks-0.5.0-late-changes.md), [those of the frontend](checks-0.5.0-frontend.md), [the upgrade and the packages](checks-0.5.0-release.md) and [the checks' own fixes](checks-0.5.0-fixes.md) |
+| Checks of 0.5.0 | Model-written checks of [final errors](checks-0.5.0-errors.md), [images and upgrades](checks-0.5.0-images.md), [losses](checks-0.5.0-losses.md), [the stalled leader](checks-0.5.0-stalled-leader.md), [its successor](checks-0.5.0-successor-check.md), [the request path](checks-0.5.0-request-path.md), [shared links](checks-0.5.0-links.md), [the value log](checks-0.5.0-value-log.md), [the store and its memory](checks-0.5.0-store.md), [its denser indexes](checks-0.5.0-dense-indexes.md), [its last speed changes](checks-0.5.0-store-speed.md), [documents and indexes](checks-0.5.0-documents.md), [histories](checks-0.5.0-histories.md), [each promise](checks-0.5.0-promises.md), [read replicas](checks-0.5.0-replicas.md), [the feed](checks-0.5.0-feed.md), [the two-clock lease and replaced tests](checks-0.5.0-two-clock-lease.md), [the test suite](checks-0.5.0-test-suite.md), [the monitor's tests](checks-0.5.0-monitor.md), [import, encryption, the audit log and the diagnostics](checks-0.5.0-operations.md), [reads, index rebuilds and queues](checks-0.5.0-reads.md), [earlier bugs](checks-0.5.0-earlier-bugs.md), [the last changes](checks-0.5.0-late-changes.md), [those of the frontend](checks-0.5.0-frontend.md), [the upgrade and the packages](checks-0.5.0-release.md), [the release's seeds](checks-0.5.0-seeds.md) and [the checks' own fixes](checks-0.5.0-fixes.md) |
 | [Regression tests](regression-tests.md) | The test for each fault of 23ab9a7, and how it was shown to fail |
 | [Thirty minutes](thirty-minutes.md) | The main job on ten times the memory: disks hold, and cold reads set the tail |
 | [Measurement log](measurement-log.md) | The commits and conditions of the published figures, and earlier runs |

@@ -46,3 +46,15 @@ Without `weed` and `redis-cli` in `PATH`, the tests that need them are skipped, 
 
 Of 24 variants of a `cluster.toml` and 40 of an import file, as editors and other programs write them, none was misread. The 17 that were rejected are not valid TOML or JSON Lines, or break the documented form, and each error names the line, the field or the cause.
 An imported `expires_at` is rounded up to a `TTL` of whole seconds, which the reference now says.
+
+## The release candidate
+
+The same scripts ran again at 0a16eb6f, on twelve cores of a machine with a load of about 70.
+
+| Check | Result |
+|---|---|
+| From 0.4.0, back, forward and `upgrade finalize` at 2,000 writes/s | No error, and no violation in 527,656 replies, 12,937 rows or the recorded workload. The longest write gap was 28 ms |
+| The main job at 5,000 writes/s, from the package's binary and from `go install` | No error |
+| The README's test command in a fresh clone, on two cores | It passed in 28 minutes |
+
+Three small changes of the product followed: the size of relayed frames ([F252](bugs/f252-slow-recovery-from-a-backlog.md)), a warning (F875), and the tables that a loss record names (F880).
