@@ -10,7 +10,7 @@ The last change of the commit, election or membership rules was 19f9c5d4 (F780).
 | 4d058ec8, which limits relayed frames | 1,010,106,000 | 12,000 | None |
 | 04b1068f | 1,010,118,000 | 110,000 | 1010168906 was F880, a loss record that omitted tables. 1010186488 was F881, an error of the simulator, whose trace showed F882 |
 | a1bf190f, where those frames grow with the rate | 1,010,228,000 | 14,000 | None |
-| 392d73f0, which fixes F880, and is the release's code | 1,010,242,000 | 30,000 | [F883](bugs/f883-fence-stays-after-a-gap.md) and [F884](bugs/f884-promotion-does-not-end.md), which are open |
+| 392d73f0, which fixes F880, and is the release's code | 1,010,242,000 | 30,000 | [F883](bugs/f883-fence-stays-after-a-gap.md), an error of the simulator, and [F884](bugs/f884-promotion-does-not-end.md), an outage. Both are open |
 
 Before 19f9c5d4, 90,000 further seeds from 1,000,000,000 and 1,010,000,000 had one failure, which was F860.
-A real fault thus shows about once in 70,000 seeds, so more seeds would probably find more.
+These seeds thus showed three faults of the product, F880, F882 and F884, so more seeds would probably find more.

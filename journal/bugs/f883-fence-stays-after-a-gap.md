@@ -1,10 +1,12 @@
-# F883: a fence stays after a gap in the orphan logs
+# F883: the simulated operator does not declare a disk lost after a gap in the orphan logs
 
-**Open, and not diagnosed.** No check of safety had failed when the run ended, but the checks of its whole history did not run.
+**Open.** It is an error of the simulator, and not of the product.
 
-**Found by** simulator seed 1010248139, with nine data nodes and a witness.
+**Found by** simulator seed 1010248139, with nine data nodes and a witness, as a fence that stayed for 40 s.
 
-**How it shows.** A table is fenced for `ANY 2 CLUSTER`, and b1's disk has been replaced. Every node runs, and the leader serves. It logs that every orphan log lacks an index, and the fence then stays for 40 s.
-The leader may rightly await `declare-lost` for b1, which the simulated operator gives only for a disk that it knows to be awaited and destroyed. That was not established.
+**Cause.** b1's disk was destroyed, and every orphan log lacks an index. So b1 may have held the missing writes, and the leader awaits it and names it in its status.
+`declareDestroyedDisksLost` does not count that case among the operator's duties. `declare-lost b1` lifted the fence.
+
+**Tried.** With the event `orphan_gap_found` as a further reason to declare destroyed disks, the seed passes every check. That gives the operator more to do in other seeds too, so it awaits a review and a run of many seeds.
 
 **Test.** `TestKnownBugF883AndF884SeedsDoNotRecover`.

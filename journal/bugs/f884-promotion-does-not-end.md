@@ -1,9 +1,13 @@
-# F884: a promotion does not end after a failover
+# F884: a diverged read replica sets its files aside as it becomes a voter
 
-**Open, and not diagnosed.** No check of safety had failed when the run ended, but the checks of its whole history did not run.
+**Open.** The cluster stops. No check of safety had failed when the run ended, but the checks of its whole history did not run.
 
-**Found by** simulator seed 1010268758, with two data nodes and a witness. It also fails before the fix of [F780](f780-added-node-counts-while-it-lags.md), so that lag limit is not the cause.
+**Found by** simulator seed 1010268758, with two data nodes and a witness. It also fails before the fix of [F780](f780-added-node-counts-while-it-lags.md).
 
-**How it shows.** A read replica is being promoted when a failover records a possible loss. It stops and starts again, becomes a voter, and is still being added 40 s after every fault has ended. The cluster has a leader meanwhile.
+**Cause.** A read replica is being promoted when a failover records a possible loss. At 2.036 s a1's disk is wiped, which three voters tolerate. At 2.047 s the read replica finds that its history has diverged, and sets its files aside, with its control records.
+At 2.050 s its promotion to a voter commits. Two of four voters then lack their disks, so the control group has no majority, and by [the assumptions](../../docs/guide/guarantees.md#assumptions) the cluster needs `quorate recover`.
+But only one disk has failed; the other loss is the product's own repair.
+
+**Not tried.** A diverged node could keep its control records, and set only its log and store aside.
 
 **Test.** `TestKnownBugF883AndF884SeedsDoNotRecover`.
