@@ -16,11 +16,13 @@ const (
 	ClusterVersion4 = 4
 	// ClusterVersion5 was introduced by release 0.5.0.
 	ClusterVersion5 = 5
+	// ClusterVersion6 was introduced by release 0.6.0.
+	ClusterVersion6 = 6
 	// TestClusterVersion follows that of this release. It changes formats only so that tests can upgrade.
 	TestClusterVersion = latestClusterVersion + 1
 
-	latestClusterVersion = ClusterVersion5
-	releaseName          = "0.5.0"
+	latestClusterVersion = ClusterVersion6
+	releaseName          = "0.6.0"
 )
 
 // ErrUnsupportedVersion reports a cluster or a file whose formats a release does not know.
@@ -43,7 +45,7 @@ func IsTestBuild() bool { return testBuild != "" }
 var TestRelease = Release{releaseName + "+next", TestClusterVersion}
 
 // PreviousRelease runs together with this release until the upgrade is finalized.
-var PreviousRelease = Release{"0.4.0", latestClusterVersion - 1}
+var PreviousRelease = Release{"0.5.0", latestClusterVersion - 1}
 
 // GetRelease returns the release of this binary.
 func GetRelease() Release {
