@@ -120,6 +120,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 		config.Options.MaxOverlayBytes)
 	l.issuer.SpareRate = config.Options.SpareRate
 	l.sequencer.Administer = l.administer
+	l.sequencer.Reserver = e.reserver
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.builder = l.newIndexBuilder()
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)

@@ -25,6 +25,8 @@ type Options struct {
 	MaxBatchBytes int
 	// MaxOverlayBytes bounds the leader's memory for unapplied writes. Beyond it, writes are refused.
 	MaxOverlayBytes int
+	// ReservableBytes is the limit of the node's fairshare.Memory.
+	ReservableBytes int
 	// SpillBytes of log above the safe index make the leader move committed writes from memory to disk.
 	SpillBytes int
 	// MaxUnreplicatedBytes of log above the safe index make the leader refuse writes.
@@ -52,6 +54,7 @@ func DefaultOptions() Options {
 		BatchInterval:        500 * time.Microsecond,
 		MaxBatchBytes:        256 << 10,
 		MaxOverlayBytes:      512 << 20,
+		ReservableBytes:      1 << 30,
 		SpillBytes:           64 << 20,
 		MaxUnreplicatedBytes: 8 << 30,
 		SpareRate:            overload.DefaultSpareRate,

@@ -96,6 +96,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	d.engine, err = i.machines.OpenEngine(d.engineLoop, engine.Config{
 		Link: i.machines.Control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine,
 		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder,
+		Wake:              func() { d.engineLoop.Post(func() {}) },
 		GetNonLogBytes:    func() int64 { return d.engineLoop.GetNonLogBytes() + d.frontend.Links.GetReplyBytes() },
 		SendRouterReplies: func(batch *forward.ReplyBatch, version uint64) { d.frontend.Links.SendReplies(batch, version) },
 	})

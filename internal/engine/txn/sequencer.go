@@ -98,6 +98,8 @@ type Sequencer struct {
 	WeakIndex uint64
 	// Administer handles the requests that concern the leader and not the data.
 	Administer func(caller commit.Caller, request *api.Request) *api.Error
+	// Reserver has the memory for work that grows with a request or its rows. The engine runs its callbacks.
+	Reserver *fairshare.Reserver
 
 	host          host.Host
 	store         storage.Store

@@ -7,6 +7,7 @@
 //	Budget  cannot be taken back   the more an owner holds, the earlier it is refused
 //	Pool    can be taken back      the largest owner loses its oldest hold
 //	Queue   is time on a core      owners take turns
+//	Memory  is held during work    users take turns, before they allocate
 //
 // See journal/client-limits.md.
 package fairshare

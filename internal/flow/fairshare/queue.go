@@ -17,7 +17,7 @@ type Queue struct {
 	IsLIFO bool
 
 	mutex sync.Mutex
-	// takenCount equals SlotCount while anyone waits.
+	// takenCount leaves too few slots for the next waiter, if there is one.
 	takenCount int
 	users      rotation[string, rotation[netip.Addr, list.List]]
 }
@@ -44,15 +44,13 @@ func (r *rotation[Key, Value]) remove(key Key) {
 	delete(r.elements, key)
 }
 
-// takeTurn returns the first value, and makes it the last.
-func (r *rotation[Key, Value]) takeTurn() *Value {
-	first := r.order.Front()
-	r.order.MoveToBack(first)
-	return first.Value.(*Value)
-}
+func (r *rotation[Key, Value]) getFirst() *Value { return r.order.Front().Value.(*Value) }
+
+func (r *rotation[Key, Value]) moveFirstToBack() { r.order.MoveToBack(r.order.Front()) }
 
 type waiter struct {
-	owner Owner
+	owner     Owner
+	slotCount int
 	// wake runs once isGranted is set, both under Queue.mutex.
 	wake      func()
 	isGranted bool
@@ -61,7 +59,7 @@ type waiter struct {
 // Acquire waits for a slot, or returns ctx's error. Call release exactly once.
 func (q *Queue) Acquire(ctx context.Context, owner Owner) (release func(), err error) {
 	granted := make(chan struct{})
-	if element := q.takeSlotOrEnqueue(owner, func() { close(granted) }); element != nil {
+	if element := q.takeSlotsOrEnqueue(owner, 1, func() { close(granted) }); element != nil {
 		select {
 		case <-granted:
 		case <-ctx.Done():
@@ -76,7 +74,7 @@ func (q *Queue) Acquire(ctx context.Context, owner Owner) (release func(), err e
 // AcquireAsync is Acquire with a timeout, and needs no goroutine while it waits. It calls done on a new one.
 func (q *Queue) AcquireAsync(ctx context.Context, owner Owner, timeout time.Duration, done func(func(), error)) {
 	ctx, endWait := context.WithTimeout(ctx, timeout)
-	element := q.takeSlotOrEnqueue(owner, endWait)
+	element := q.takeSlotsOrEnqueue(owner, 1, endWait)
 	if element == nil {
 		endWait()
 	}
@@ -104,17 +102,32 @@ func (q *Queue) newRelease() func() {
 	}
 }
 
-func (q *Queue) takeSlotOrEnqueue(owner Owner, wake func()) *list.Element {
+// takeSlotsOrEnqueue returns nil if it has taken the slots.
+func (q *Queue) takeSlotsOrEnqueue(owner Owner, slotCount int, wake func()) *list.Element {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.takenCount < q.SlotCount {
-		q.takenCount++
+	if q.takeSlotsLocked(slotCount) {
 		return nil
 	}
-	return q.users.getOrAdd(owner.User).getOrAdd(owner.Address).PushBack(&waiter{owner: owner, wake: wake})
+	return q.users.getOrAdd(owner.User).getOrAdd(owner.Address).PushBack(&waiter{owner: owner, slotCount: slotCount, wake: wake})
 }
 
-// cancelWait returns false if the waiter has already been given a slot.
+func (q *Queue) tryTakeSlots(slotCount int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.takeSlotsLocked(slotCount)
+}
+
+// takeSlotsLocked passes no waiter, so one that needs many slots does not starve.
+func (q *Queue) takeSlotsLocked(slotCount int) bool {
+	if q.users.order.Len() > 0 || q.takenCount+slotCount > q.SlotCount {
+		return false
+	}
+	q.takenCount += slotCount
+	return true
+}
+
+// cancelWait returns false if the waiter has already been given its slots.
 func (q *Queue) cancelWait(element *list.Element) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -122,25 +135,38 @@ func (q *Queue) cancelWait(element *list.Element) bool {
 		return false
 	}
 	q.removeWaiter(element)
+	q.grantSlots()
 	return true
 }
 
-func (q *Queue) releaseSlot() {
+func (q *Queue) releaseSlot() { q.releaseSlots(1) }
+
+func (q *Queue) releaseSlots(slotCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.users.order.Len() == 0 {
-		q.takenCount--
-		return
+	q.takenCount -= slotCount
+	q.grantSlots()
+}
+
+// grantSlots serves the waiters in turn, until the free slots do not suffice for the next one.
+func (q *Queue) grantSlots() {
+	for q.users.order.Len() > 0 {
+		waiters := q.users.getFirst().getFirst()
+		next := waiters.Front()
+		if q.IsLIFO {
+			next = waiters.Back()
+		}
+		granted := next.Value.(*waiter)
+		if q.takenCount+granted.slotCount > q.SlotCount {
+			return
+		}
+		q.users.getFirst().moveFirstToBack()
+		q.users.moveFirstToBack()
+		q.removeWaiter(next)
+		q.takenCount += granted.slotCount
+		granted.isGranted = true
+		granted.wake()
 	}
-	waiters := q.users.takeTurn().takeTurn()
-	next := waiters.Front()
-	if q.IsLIFO {
-		next = waiters.Back()
-	}
-	q.removeWaiter(next)
-	granted := next.Value.(*waiter)
-	granted.isGranted = true
-	granted.wake()
 }
 
 func (q *Queue) removeWaiter(element *list.Element) {

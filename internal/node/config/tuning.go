@@ -174,6 +174,7 @@ func (t *Tuning) GetMemoryBudget() memory.Budget {
 func (t *Tuning) GetEngineOptions() engine.Options {
 	options, budget := engine.DefaultOptions(), t.GetMemoryBudget()
 	options.MaxOverlayBytes = budget.ScaleQueue(options.MaxOverlayBytes)
+	options.ReservableBytes = int(budget.ScaleSize(int64(options.ReservableBytes)))
 	options.SpillBytes = options.MaxOverlayBytes / 8
 	options.Replication.RetainBytes = int64(t.LogRetention)
 	options.Replication.FanOut = t.FanOut

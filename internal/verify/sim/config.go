@@ -170,6 +170,7 @@ func drawEngineOptions(random randomSource) engine.Options {
 	options.SpillBytes = drawElement(random, 1, 1024, options.SpillBytes)
 	if random.drawBool(0.1) {
 		options.MaxOverlayBytes = 16 << 10
+		options.ReservableBytes = 64 << 10
 		options.MaxUnreplicatedBytes = 4 << 10
 		options.SpareRate = 0
 	}
