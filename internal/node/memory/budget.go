@@ -66,7 +66,8 @@ func NewBudget(totalBytes int64) Budget {
 
 // ScaleSize returns the bound of a consumer that has fullBytes in a budget of FullSizeBytes, and needs no minimum.
 func (b Budget) ScaleSize(fullBytes int64) int64 {
-	return fullBytes * min(cmp.Or(b.TotalBytes, FullSizeBytes), FullSizeBytes) / FullSizeBytes
+	// In bytes, the product would overflow from a fullBytes of 1 GiB.
+	return fullBytes * (min(cmp.Or(b.TotalBytes, FullSizeBytes), FullSizeBytes) >> 10) / (FullSizeBytes >> 10)
 }
 
 // ScaleQueue returns the bound of a queue on the Go heap that has fullBytes in a budget of FullSizeBytes.
