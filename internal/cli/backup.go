@@ -193,7 +193,12 @@ func (c *RecoverCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	recovery, err := backup.OpenRecoveryWith(c.From, cluster.Tuning.GetStoreOptions())
+	var recovery *backup.Recovery
+	if c.Yes && (c.InPlace || c.Join.ClusterID != "") {
+		recovery, err = backup.OpenInPlace(c.From, cluster.Tuning.GetStoreOptions())
+	} else {
+		recovery, err = backup.OpenRecovery(c.From)
+	}
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func copyDirectories(t *testing.T, paths []string) (copies []string) {
 
 // convertInPlace returns the holder's directory.
 func convertInPlace(ctx context.Context, t *testing.T, paths ...string) (_ *Recovery, path string, _ error) {
-	recovery, err := OpenRecovery(paths)
+	recovery, err := OpenInPlace(paths, kvstore.Options{})
 	require.NoError(t, err)
 	err = recovery.ConvertInPlace(ctx, recovery.State.Members)
 	require.NoError(t, recovery.Close())
@@ -113,7 +113,7 @@ func writeSurvivorsOfTwoLengths(t *testing.T) (longer, shorter string) {
 }
 
 func joinCluster(t *testing.T, path string, token JoinToken) error {
-	recovery, err := OpenRecovery([]string{path})
+	recovery, err := OpenInPlace([]string{path}, kvstore.Options{})
 	require.NoError(t, err)
 	return errors.Join(recovery.JoinCluster(token), recovery.Close())
 }
@@ -237,4 +237,26 @@ func TestSurvivorWithoutALogAfterItsCheckpointKeepsNoStore(t *testing.T) {
 	require.NoError(t, errors.Join(data.Apply([]logentry.Frame{frame}, []uint64{1}), data.Flush(), data.Close()))
 	_, _, err = convertInPlace(t.Context(), t, path)
 	require.ErrorContains(t, err, "cannot keep its store")
+}
+
+func TestRehearsalOnCopiesLeavesTheSeparateLogsOfTheSurvivors(t *testing.T) {
+	t.Parallel()
+	longer, shorter := writeSurvivorsOfTwoLengths(t)
+	for _, path := range []string{longer, shorter} {
+		directory, err := datadir.LockWithLog(path, t.TempDir())
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(directory.RelocateLog(), directory.Close()))
+	}
+	copies := copyDirectories(t, []string{longer, shorter})
+	rehearsal, _, err := convertInPlace(t.Context(), t, copies[0])
+	require.NoError(t, err)
+	require.NoError(t, joinCluster(t, copies[1], *rehearsal.Join))
+
+	recovery, _, err := convertInPlace(t.Context(), t, longer)
+	require.NoError(t, err)
+	require.Equal(t, api.Position{Epoch: 1, Index: 2}, recovery.Position)
+	require.NoError(t, joinCluster(t, shorter, *recovery.Join))
+	for _, path := range []string{longer, shorter} {
+		require.True(t, (&datadir.Directory{Path: path}).HasSeparateLog(), "an owner keeps its log in its log directory")
+	}
 }

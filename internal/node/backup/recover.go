@@ -37,14 +37,20 @@ type Recovery struct {
 
 // OpenRecovery locks and examines the data directories at paths. It changes none of their data.
 func OpenRecovery(paths []string) (*Recovery, error) {
-	return OpenRecoveryWith(paths, kvstore.Options{})
+	return openRecovery(paths, survivor{})
 }
 
-// OpenRecoveryWith is OpenRecovery for ConvertInPlace, which needs the options of Target.Store.
-func OpenRecoveryWith(paths []string, options kvstore.Options) (*Recovery, error) {
+// OpenInPlace is OpenRecovery for JoinCluster, and for ConvertInPlace, which needs the options of Target.Store. A directory
+// whose link leads to another's log gets a copy of that log.
+func OpenInPlace(paths []string, options kvstore.Options) (*Recovery, error) {
+	return openRecovery(paths, survivor{storeOptions: options, changesLog: true})
+}
+
+// openRecovery takes the settings of each survivor from template.
+func openRecovery(paths []string, template survivor) (*Recovery, error) {
 	r := &Recovery{}
 	for _, path := range paths {
-		s := &survivor{storeOptions: options}
+		s := new(template)
 		r.survivors = append(r.survivors, s)
 		if err := s.openFiles(path); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), r.Close())

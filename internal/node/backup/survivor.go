@@ -27,6 +27,8 @@ type survivor struct {
 	*control.DiskInfo
 	directory    *datadir.Directory
 	storeOptions kvstore.Options
+	// changesLog says that the recovery writes to the log, or to the Origin beside it.
+	changesLog bool
 	// store and log are nil for a witness. logState has the headers above the store's applied position.
 	store    *kvstore.Store
 	log      storage.Log
@@ -51,6 +53,9 @@ func (s *survivor) openFiles(path string) error {
 	rejected, err := directory.ListRejected()
 	if err == nil {
 		s.DiskInfo, err = findControlRecords(directory, rejected)
+	}
+	if err == nil && s.changesLog {
+		err = directory.DetachLog()
 	}
 	if err == nil {
 		err = s.inspectSetAside(rejected)

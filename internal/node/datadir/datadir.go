@@ -50,14 +50,26 @@ type Directory struct {
 	locks        []*os.File
 }
 
-// Lock is LockWithLog for a caller that leaves the log where it is.
-func Lock(path string) (*Directory, error) { return LockWithLog(path, "") }
+// Lock is LockWithLog for a caller that leaves the log where it is. It must call DetachLog before it writes to the log.
+func Lock(path string) (*Directory, error) {
+	d := &Directory{Path: path}
+	if err := d.lockDirectories(""); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
 
 // LockWithLog creates the directories at path and, unless it is empty, at logDirectory. It fails if either is already
-// locked, and returns ErrUnpaired if they do not belong together.
+// locked, and returns ErrUnpaired if they do not belong together. The result has a log that it may change, or none.
 func LockWithLog(path, logDirectory string) (*Directory, error) {
 	d := &Directory{Path: path}
-	if err := d.lockDirectories(logDirectory); err != nil {
+	err := d.lockDirectories(logDirectory)
+	if err == nil && d.IsLogMisplaced() {
+		err = d.DetachLog()
+	} else if err == nil {
+		err = d.adoptLog()
+	}
+	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil

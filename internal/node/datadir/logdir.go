@@ -108,6 +108,16 @@ func (d *Directory) lockLogDirectory(path string) error {
 	return d.addLock("log directory", path)
 }
 
+func (d *Directory) unlockLogDirectory(path string) error {
+	offset := slices.IndexFunc(d.locks, func(file *os.File) bool { return isSameFile(file.Name(), path) })
+	if offset < 0 || isSameFile(path, d.Path) || isSameFile(path, d.logDirectory) {
+		return nil
+	}
+	file := d.locks[offset]
+	d.locks = slices.Delete(d.locks, offset, offset+1)
+	return file.Close()
+}
+
 // lockLog finishes an interrupted move, and locks the log's directory.
 func (d *Directory) lockLog() error {
 	if err := d.finishMove(); err != nil {
@@ -117,13 +127,18 @@ func (d *Directory) lockLog() error {
 		return err
 	}
 	target, err := findLogTarget(GetLogPath(d.Path))
-	switch {
-	case target == "":
+	if target == "" {
 		return err
-	case isLogName(filepath.Base(target)):
-		return d.lockLogDirectory(filepath.Dir(target))
 	}
-	return d.lockLogDirectory(target) // The operator has made this link.
+	return d.lockLogDirectory(getLockedPath(target))
+}
+
+// getLockedPath returns the directory whose lock covers the log at target.
+func getLockedPath(target string) string {
+	if isLogName(filepath.Base(target)) {
+		return filepath.Dir(target)
+	}
+	return target // The operator has made the link.
 }
 
 // checkRoles refuses directories that were given in each other's place.
@@ -152,7 +167,8 @@ func isWithin(path, parent string) bool {
 	return true
 }
 
-// followRemount points the link at the log in d.logDirectory, if the log's disk is now mounted there.
+// followRemount points the link at the log in d.logDirectory, if the log's disk is now mounted there. It also does
+// so for a copy of a data directory whose log has been copied there.
 func (d *Directory) followRemount() error {
 	for _, link := range []string{GetLogPath(d.Path), d.getCurrentPath(nextLogName)} {
 		target, err := findLogTarget(link)
@@ -161,7 +177,8 @@ func (d *Directory) followRemount() error {
 		}
 		moved := filepath.Join(d.logDirectory, filepath.Base(target))
 		isThere := isPresent(moved) || isPresent(moved+temporarySuffix)
-		if !isLogName(filepath.Base(target)) || isPresent(target) || !isThere || moved == target {
+		isOwnLogPresent := isPresent(target) && (readLogOwner(target).Path == "" || isLogOwner(d.Path, link))
+		if !isLogName(filepath.Base(target)) || isOwnLogPresent || !isThere || moved == target {
 			continue
 		}
 		if err := createLink(moved, link); err != nil {

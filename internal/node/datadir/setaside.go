@@ -79,6 +79,9 @@ func (r *Rejected) linkLog() error {
 	if err := errors.Join(os.Mkdir(target, 0o700), syncDirectory(filepath.Dir(target))); err != nil {
 		return err
 	}
+	if err := recordLogOwner(r.root, target); err != nil {
+		return err
+	}
 	return createLink(target, link)
 }
 
@@ -91,7 +94,12 @@ func (r *Rejected) moveLog() error {
 	}
 	entries, err := os.ReadDir(link)
 	for i := 0; err == nil && i < len(entries); i++ {
-		err = r.Move(filepath.Join(link, entries[i].Name()))
+		if entries[i].Name() != logOwnerName {
+			err = r.Move(filepath.Join(link, entries[i].Name()))
+		}
+	}
+	if err == nil {
+		err = ignoreNotExist(os.Remove(filepath.Join(link, logOwnerName)))
 	}
 	if err != nil {
 		return err
@@ -104,7 +112,7 @@ func (r *Rejected) moveLog() error {
 
 // Remove deletes the directory, with its part on the log's disk.
 func (r *Rejected) Remove() error {
-	if err := removeWithTarget(filepath.Join(r.Path, logName)); err != nil {
+	if err := removeWithTarget(r.root, filepath.Join(r.Path, logName)); err != nil {
 		return err
 	}
 	return os.RemoveAll(r.Path)

@@ -1,0 +1,124 @@
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+// A copy of a data directory has the original's links, and the same contents in every file. So each directory that a link
+// leads to records its owner by inode, which a rename or another mount point keeps, and a copy does not. Any other data
+// directory copies the log before it writes, and deletes only its own link. See journal/log-owner.md.
+
+// logOwnerName has the prefix originName, so that no release copies the file when it moves a log.
+const logOwnerName = originName + "-owner"
+
+// logOwner is the content of logOwnerName, in the layout of Origin's file.
+type logOwner struct {
+	// Path is the absolute path that the owner last had, and CurrentInode identifies its "current".
+	Path         string
+	CurrentInode uint64
+	// LogInode identifies the directory that has the file. A copy of that has no owner.
+	LogInode uint64
+}
+
+// describeOwner returns the record by which the data directory at root owns the directory at target.
+func describeOwner(root, target string) (logOwner, error) {
+	path, pathErr := filepath.Abs(root)
+	current, currentErr := os.Stat(filepath.Join(root, currentName))
+	log, logErr := os.Stat(target)
+	if err := errors.Join(pathErr, currentErr, logErr); err != nil {
+		return logOwner{}, err
+	}
+	return logOwner{path, current.Sys().(*syscall.Stat_t).Ino, log.Sys().(*syscall.Stat_t).Ino}, nil
+}
+
+// readLogOwner returns the zero logOwner if the file is damaged or absent, as it is in a log of release 0.5.0.
+func readLogOwner(target string) (owner logOwner) {
+	data, _ := diskio.ReadChecksummedFile(filepath.Join(target, logOwnerName))
+	if encoded, isIntact := cutChecksum(data); !isIntact || json.Unmarshal(encoded, &owner) != nil {
+		return logOwner{}
+	}
+	return owner
+}
+
+func recordLogOwner(root, target string) error {
+	owner, err := describeOwner(root, target)
+	if err != nil || owner == readLogOwner(target) {
+		return err
+	}
+	return writeChecksummed(filepath.Join(target, logOwnerName), owner)
+}
+
+// isOtherDirectory reports whether o.Path is not root, and has root's link too. This tells an original from a snapshot of
+// its file system, which has the same inodes.
+func (o logOwner) isOtherDirectory(root, link string) bool {
+	relativePath, err := filepath.Rel(root, link)
+	return err == nil && !isSameFile(o.Path, root) && isSameFile(filepath.Join(o.Path, relativePath), link)
+}
+
+// isLogOwner reports whether the data directory at root may change the target of link, which lies in it.
+func isLogOwner(root, link string) bool {
+	recorded := readLogOwner(link)
+	own, err := describeOwner(root, link)
+	return err == nil && recorded.Path != "" && !recorded.isOtherDirectory(root, link) &&
+		(recorded.CurrentInode == own.CurrentInode || recorded.LogInode != own.LogInode)
+}
+
+func (d *Directory) ownsLog() bool {
+	return !d.HasSeparateLog() || isLogOwner(d.Path, GetLogPath(d.Path))
+}
+
+// adoptLog makes d the owner of a separate log that is where LockWithLog was told, and of the set-aside logs beside it.
+func (d *Directory) adoptLog() error {
+	link := GetLogPath(d.Path)
+	target, err := findLogTarget(link)
+	if target == "" {
+		return err
+	}
+	// A copy at the owner's own path has replaced it.
+	if owner := readLogOwner(target).Path; owner != "" && !isSameFile(owner, d.Path) && !d.ownsLog() {
+		return fmt.Errorf("%w: the log %s belongs to the data directory that last ran at %s, of which %s is a copy; give "+
+			"the copy another --log-dir; only if it replaces that directory, delete %s",
+			ErrUnpaired, target, owner, d.Path, filepath.Join(target, logOwnerName))
+	}
+	err = recordLogOwner(d.Path, target)
+	setAside, listErr := d.ListRejected()
+	for _, rejected := range setAside {
+		if other, _ := findLogTarget(rejected.GetLogPath()); other != "" && filepath.Dir(other) == filepath.Dir(target) {
+			err = errors.Join(err, ignoreNotExist(recordLogOwner(d.Path, other)))
+		}
+	}
+	if diskio.IsOutOfSpace(err) {
+		return listErr // The node must start on a full disk. The next start tries again.
+	}
+	return errors.Join(err, listErr)
+}
+
+// DetachLog replaces the link to a log that d does not own with a copy, and releases that log.
+func (d *Directory) DetachLog() error {
+	if d.ownsLog() {
+		return nil
+	}
+	target, err := findLogTarget(GetLogPath(d.Path))
+	if err != nil {
+		return err
+	}
+	// The copy has no Origin of its own, which would reveal this later.
+	if origin, err := d.ReadOrigin(); err != nil {
+		return err
+	} else if origin.HasOtherLog {
+		return fmt.Errorf("%w: %s does not own the log %s, and one of them is from before a repair; point the link %s at "+
+			"a copy of the log that was taken with it", ErrUnpaired, d.Path, target, GetLogPath(d.Path))
+	}
+	defer d.removeAbandonedCopy()
+	if err := d.commitCopy(); err != nil {
+		return fmt.Errorf("copy the log %s, which %s does not own: %w", target, d.Path, err)
+	}
+	return errors.Join(d.finishMove(), d.unlockLogDirectory(getLockedPath(target)))
+}

@@ -1,0 +1,90 @@
+package datadir
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func copyDirectory(t *testing.T, path string) string {
+	copyPath := t.TempDir()
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(path)))
+	return copyPath
+}
+
+func renameDirectory(t *testing.T, path string) string {
+	newPath := filepath.Join(t.TempDir(), "renamed")
+	require.NoError(t, os.Rename(path, newPath))
+	return newPath
+}
+
+func TestCopyOfADataDirectoryLeavesTheOriginalLogUnchanged(t *testing.T) {
+	for _, variant := range []string{"no log directory", "empty log directory", "copied log", "renamed original", "0.5.0"} {
+		t.Run(variant, func(t *testing.T) {
+			logDirectory, copyLogDirectory := t.TempDir(), ""
+			path := createLog(t, logDirectory)
+			switch variant {
+			case "empty log directory":
+				copyLogDirectory = t.TempDir()
+			case "copied log":
+				copyLogDirectory = copyDirectory(t, logDirectory)
+			case "renamed original":
+				path = renameDirectory(t, path)
+			case "0.5.0":
+				require.NoError(t, os.Remove(filepath.Join(GetLogPath(path), logOwnerName)))
+			}
+			copied := lockForTest(t, copyDirectory(t, path), copyLogDirectory)
+			require.NoError(t, copied.RelocateLog())
+			requireSegment(t, GetLogPath(copied.Path))
+			require.NoError(t, os.Truncate(filepath.Join(GetLogPath(copied.Path), segmentName), 0))
+
+			require.NoError(t, lockForTest(t, path, logDirectory).RelocateLog(), "the copy has released the lock")
+			requireSegment(t, GetLogPath(path))
+		})
+	}
+}
+
+func TestCopyIsRefusedTheLogDirectoryOfTheOriginalWithAdviceThatWorks(t *testing.T) {
+	logDirectory := t.TempDir()
+	copyPath := copyDirectory(t, renameDirectory(t, createLog(t, logDirectory)))
+	_, err := LockWithLog(copyPath, logDirectory)
+	require.ErrorIs(t, err, ErrUnpaired)
+	require.Regexp(t, "only if it replaces .*, delete .*"+logOwnerName, err.Error())
+
+	require.NoError(t, os.Remove(filepath.Join(GetLogPath(copyPath), logOwnerName)))
+	require.True(t, lockForTest(t, copyPath, logDirectory).ownsLog())
+}
+
+func TestRenamedOrReplacedDataDirectoryKeepsItsLog(t *testing.T) {
+	logDirectory := t.TempDir()
+	path := renameDirectory(t, createLog(t, logDirectory))
+	d := lockForTest(t, path, logDirectory)
+	require.NoError(t, d.Close())
+
+	require.NoError(t, os.CopyFS(path, os.DirFS(renameDirectory(t, path))))
+	d = lockForTest(t, path, logDirectory)
+	require.True(t, d.HasSeparateLog() && d.ownsLog())
+}
+
+func TestCopyLeavesTheSetAsideLogOfTheOriginal(t *testing.T) {
+	logDirectory := t.TempDir()
+	d := lockForTest(t, createLog(t, logDirectory), logDirectory)
+	rejected := d.PrepareRejected(Reason{})
+	require.NoError(t, rejected.MoveAll())
+	copies, err := lockForTest(t, copyDirectory(t, d.Path), "").ListRejected()
+	require.NoError(t, err)
+	require.NoError(t, copies[0].Remove())
+	requireSegment(t, rejected.GetLogPath())
+}
+
+func TestCopyFromBeforeARepairDoesNotTakeTheRepairedLog(t *testing.T) {
+	logDirectory := t.TempDir()
+	d := lockForTest(t, createLog(t, logDirectory), logDirectory)
+	copyPath := copyDirectory(t, d.Path)
+	require.NoError(t, d.WriteOrigin(Origin{ClusterID: "id", Name: "a1", Generation: 7}))
+	require.NoError(t, d.Close())
+	_, err := LockWithLog(copyPath, "")
+	require.ErrorIs(t, err, ErrUnpaired)
+}
