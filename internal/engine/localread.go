@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine/storeread"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
@@ -24,6 +25,24 @@ type localRead struct {
 // ReadLocal answers a STALE, AFTER or AT read from the node's own store. If the store is not recent enough, it
 // calls done with served false, and the read must go to the leader. It implements gateway.Config.ReadLocal.
 func (e *Engine) ReadLocal(request *api.Request, done func(response api.Response, served bool)) {
+	byteCount := storeread.EstimateReadBytes(request)
+	if byteCount == 0 {
+		e.queueLocalRead(request, done)
+		return
+	}
+	var reservation *fairshare.Reservation
+	queue := func() {
+		e.queueLocalRead(request, func(response api.Response, served bool) {
+			reservation.Release()
+			done(response, served)
+		})
+	}
+	if reservation = e.reserver.Reserve(request.User, byteCount, queue); reservation.IsGranted() {
+		queue()
+	}
+}
+
+func (e *Engine) queueLocalRead(request *api.Request, done func(response api.Response, served bool)) {
 	now := e.host.Now()
 	read := localRead{request, done, now + localReadTimeout}
 	if e.queueStaleRead(now, read) {

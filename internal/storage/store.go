@@ -33,10 +33,16 @@ type RangeQuery struct {
 	SpareCount int
 	// MaxStepCount, if positive, allows ErrStepLimit once the scan has passed that many keys, including deleted ones.
 	MaxStepCount int
+	// MaxRowBytes, if positive, keeps the scan from loading a row whose stored size is larger. A page that needs one ends
+	// with ErrRowLimit.
+	MaxRowBytes int
 }
 
 // ErrStepLimit ends a range at RangeQuery.MaxStepCount. The store remains usable.
 var ErrStepLimit = errors.New("the range exceeds its step limit")
+
+// ErrRowLimit ends a range at a row above RangeQuery.MaxRowBytes. The store remains usable.
+var ErrRowLimit = errors.New("a row of the range exceeds its byte limit")
 
 // ExpiredKey is a key whose expiry time has passed.
 type ExpiredKey struct {

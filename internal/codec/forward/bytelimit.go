@@ -42,6 +42,22 @@ func FindStepByteLimit(request *api.Request) int {
 	return min(max(2*request.ReplyByteLimit, minSlowByteLimit), GetMaxByteLimit(request.Kind))
 }
 
+// A range with a small byte limit loads no row above minRowByteLimit, because it has reserved no memory for one.
+const minRowByteLimit = 128 << 10
+
+// GetMaxRowBytes returns storage.RangeQuery.MaxRowBytes for a range.
+func GetMaxRowBytes(request *api.Request) int {
+	if request.ReplyByteLimit == 0 || request.ReplyByteLimit >= api.MaxValueBytes {
+		return 0
+	}
+	return max(request.ReplyByteLimit, minRowByteLimit)
+}
+
+// FindRowByteLimit returns the RequiredByteLimit of a range that has ended with storage.ErrRowLimit. It fits any page.
+func FindRowByteLimit(request *api.Request) int {
+	return min(max(request.Limit, 1)*api.MaxValueBytes*5/4, api.MaxRangeBytes)
+}
+
 // GetReadSize returns the size of a read's reply once its values are decompressed.
 func GetReadSize(response *api.Response) int {
 	size := storedvalue.GetSize(response.Value)

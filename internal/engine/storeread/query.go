@@ -18,8 +18,9 @@ import (
 // replica declines the query if a row is newer than the range. Opening a snapshot for each query would bypass the row cache
 // and the batched reads.
 
-// rowsPerBatch bounds the rows that are read beyond a page's byte limit.
-const rowsPerBatch = 32
+// rowsPerBatch bounds the rows that are read beyond a page's byte limit. A batch omits the rows above their share of that
+// limit, or above minBatchedRowBytes, and those that belong in the page are then read one at a time.
+const rowsPerBatch, minBatchedRowBytes = 32, 8 << 10
 
 // Tables names what a read uses. Index is 0 unless the read is a QUERY.
 type Tables struct{ Rows, Index api.TableID }
@@ -100,10 +101,13 @@ func readRange(source storage.RowReader, table api.TableID, request *api.Request
 	rows, next, err := source.ReadRange(storage.RangeQuery{
 		Table: table, Start: request.Key, End: request.End, Limit: forward.GetRowLimit(request) + options.SpareCount,
 		Reverse: request.Reverse, Spilled: options.Spilled, StopBytes: request.ReplyByteLimit, SpareCount: options.SpareCount,
-		MaxStepCount: forward.GetMaxStepCount(request),
+		MaxStepCount: forward.GetMaxStepCount(request), MaxRowBytes: forward.GetMaxRowBytes(request),
 	})
 	if errors.Is(err, storage.ErrStepLimit) {
 		return Page{RequiredByteLimit: forward.FindStepByteLimit(request)}, nil
+	}
+	if errors.Is(err, storage.ErrRowLimit) {
+		return Page{RequiredByteLimit: forward.FindRowByteLimit(request)}, nil
 	}
 	return Page{Rows: rows, Next: next}, err
 }
@@ -114,19 +118,26 @@ func GetRowKey(entry *api.Row) []byte {
 }
 
 // readTargets ends the page once its rows exceed the request's byte limit.
-func (p *Page) readTargets(source storage.RowReader, table api.TableID, request *api.Request, options PageOptions) error {
+func (p *Page) readTargets(source storage.RowReader, table api.TableID, request *api.Request, options PageOptions) (err error) {
 	byteLimit, byteCount := getPageByteLimit(request), 0
 	readOptions := storedvalue.ReadOptions{Spilled: options.Spilled, MaxValueBytes: byteLimit}
+	batchOptions := readOptions
+	batchOptions.MaxValueBytes = min(max(byteLimit/rowsPerBatch, minBatchedRowBytes), byteLimit)
 	p.Targets = make([]storage.RowRead, 0, min(len(p.Rows), rowsPerBatch))
 	for start := 0; start < len(p.Rows); start += rowsPerBatch {
 		for i := start; i < min(start+rowsPerBatch, len(p.Rows)); i++ {
-			p.Targets = append(p.Targets, storage.RowRead{Table: table, Key: GetRowKey(&p.Rows[i]), Options: readOptions})
+			p.Targets = append(p.Targets, storage.RowRead{Table: table, Key: GetRowKey(&p.Rows[i]), Options: batchOptions})
 		}
 		if err := source.GetRows(p.Targets[start:]); err != nil {
 			return err
 		}
 		for i := start; i < len(p.Targets); i++ {
 			value := &p.Targets[i].Value
+			if value.OmittedBytes > 0 && value.OmittedBytes <= byteLimit && byteCount <= byteLimit {
+				if *value, err = source.Get(table, p.Targets[i].Key, readOptions); err != nil {
+					return err
+				}
+			}
 			if value.OmittedBytes > 0 || byteCount > byteLimit {
 				p.Next = findNext(request, p.Rows, i)
 				clear(p.Targets[i:])

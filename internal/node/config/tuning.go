@@ -198,7 +198,6 @@ func (t *Tuning) GetStoreOptions() kvstore.Options {
 		IndexBytes: budget.GetIndexBytes(), BlockCacheBytes: budget.BlockCacheBytes, RowCacheBytes: budget.RowCacheBytes,
 		WriteBufferBytes: budget.WriteBufferBytes, MaxRequestFilterBytes: budget.GetStepBytes(), CanAllocate: budget.CanAllocate,
 		RequestIDRetention: t.RequestIDRetention.Duration, RequestIDMemoryBytes: budget.RequestIDBytes,
-		MaxLargeRangeCount: budget.GetLargeRangeCount(),
 	}
 }
 

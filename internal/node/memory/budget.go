@@ -100,9 +100,6 @@ func (b Budget) GetStepBytes() int64 {
 	return b.TotalBytes * (100 - levelPercents[api.MemoryCritical]) / 100 / 4
 }
 
-// GetLargeRangeCount bounds the ranges that hold three of the largest rows each. Together they take a 16th of the budget.
-func (b Budget) GetLargeRangeCount() int { return int(b.TotalBytes / 16 / (3 * api.MaxValueBytes)) }
-
 // CanAllocate reports whether byteCount more stay below api.MemoryExhausted. It frees the heap's garbage if they need that.
 func (b Budget) CanAllocate(byteCount int64) bool {
 	hasRoom := func() bool { return MeasureUsedBytes()+byteCount < b.TotalBytes*levelPercents[api.MemoryExhausted]/100 }

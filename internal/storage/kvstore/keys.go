@@ -98,8 +98,8 @@ type span struct {
 	maxStepCount int
 	// expected lets a scan read its rows together.
 	expected scanSize
-	// permit, if set, is acquired before a scan reads a large row from the value log.
-	permit *largeRowPermit
+	// maxValueBytes, if positive, allows a scan to visit a longer value as nil, without loading it.
+	maxValueBytes int
 }
 
 func (s span) contains(key []byte) bool {

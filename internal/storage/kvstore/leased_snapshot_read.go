@@ -94,15 +94,14 @@ func (s *leasedSnapshot) GetRows(reads []storage.RowRead) (err error) {
 
 // ReadRange implements storage.Snapshot.
 func (s *leasedSnapshot) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
-	page := s.rows.store.newRangePage(query)
-	defer page.permit.release()
+	page := &rangePage{query: query}
 	keys := page.newSpan()
 	keys.maxStepCount = query.MaxStepCount
 	err = s.useRows(func(rows *resolvedRows) error { return rows.scan(keys, direction(query.Reverse), page.addRow) })
 	if err != nil {
 		return nil, nil, err
 	}
-	return page.rows, page.next, nil
+	return page.getResult()
 }
 
 // resolvedRows serves one read. It overrides the applied rows by the intents that have since committed.

@@ -34,8 +34,6 @@ type Options struct {
 	RequestIDMemoryBytes int64
 	// MaxRequestFilterBytes, if set, bounds what the index of request IDs allocates at once, until that is a 17th of it.
 	MaxRequestFilterBytes int64
-	// MaxLargeRangeCount, if set, bounds the concurrent calls of ReadRange that load rows above 128 KiB. The others wait.
-	MaxLargeRangeCount int
 	// CanAllocate, if set, reports whether the process has room for a larger record index. Request IDs may have taken it.
 	CanAllocate func(byteCount int64) bool
 	// RequiresOldFormat, if set, reports whether release 0.4.0 must still be able to open the store. Until the first Apply at

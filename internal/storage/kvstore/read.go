@@ -53,16 +53,22 @@ type rangePage struct {
 	// byteCount is the size of the keys and decompressed values of rows.
 	byteCount int
 	next      []byte
-	permit    largeRowPermit
+	// needsLargeRow says that the scan has ended at a row above MaxRowBytes, which belongs in the page.
+	needsLargeRow bool
 }
 
-func (p *rangePage) addRow(rowKey, data []byte) error {
+// addRow takes empty data for a row that the scan has not loaded.
+func (p *rangePage) addRow(rowKey, data []byte) (err error) {
 	key := rowKey[tablePrefixBytes:]
-	value, err := decodeRow(data)
-	if err != nil {
-		return err
+	isLarge := p.query.MaxRowBytes > 0 && (len(data) == 0 || len(data) > p.query.MaxRowBytes)
+	var value storedvalue.Value
+	rowBytes := len(key) + p.query.MaxRowBytes
+	if !isLarge {
+		if value, err = decodeRow(data); err != nil {
+			return err
+		}
+		rowBytes = len(key) + storedvalue.GetSize(value.Data)
 	}
-	rowBytes := len(key) + storedvalue.GetSize(value.Data)
 	isFull := len(p.rows) >= p.query.Limit || (p.query.StopBytes > 0 && p.byteCount > p.query.StopBytes)
 	if p.query.StopBytes > 0 && len(p.rows) >= p.query.Limit-p.query.SpareCount {
 		isFull = isFull || p.byteCount+rowBytes > p.query.StopBytes
@@ -74,11 +80,14 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 		}
 		return errStopScan
 	}
+	if isLarge {
+		p.needsLargeRow = true
+		return errStopScan
+	}
 	p.byteCount += rowBytes
 	if p.rows == nil {
 		p.rows = make([]api.Row, 0, min(max(p.query.Limit, 1), maxReservedRowCount))
 	}
-	p.permit.acquireFor(len(data))
 	row := slices.Concat(key, value.Data)
 	p.rows = append(p.rows, api.Row{
 		Key: row[:len(key):len(key)], Value: row[len(key):], Version: value.Version, ExpiresAt: value.ExpiresAt,
@@ -86,16 +95,18 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 	return nil
 }
 
-// newRangePage returns a page whose permit the caller releases.
-func (s *Store) newRangePage(query storage.RangeQuery) *rangePage {
-	return &rangePage{query: query, permit: largeRowPermit{semaphore: s.largeRanges}}
+func (p *rangePage) getResult() (rows []api.Row, next []byte, err error) {
+	if p.needsLargeRow {
+		return nil, nil, storage.ErrRowLimit
+	}
+	return p.rows, p.next, nil
 }
 
 func (p *rangePage) newSpan() span {
 	query := &p.query
 	keys := span{
 		lower: encodeTableKey(prefixRow, query.Table, query.Start), upper: encodeTableKey(prefixRow, query.Table, query.End),
-		permit: &p.permit,
+		maxValueBytes: query.MaxRowBytes,
 	}
 	// The row after the last one tells whether the range continues.
 	keys.expected = scanSize{min(query.Limit-query.SpareCount, math.MaxInt-1) + 1, cmp.Or(query.StopBytes, api.MaxRangeBytes)}
@@ -107,8 +118,7 @@ func (p *rangePage) newSpan() span {
 
 // ReadRange implements storage.Store.
 func (s *Store) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
-	page := s.newRangePage(query)
-	defer page.permit.release()
+	page := &rangePage{query: query}
 	keys, isStopped := page.newSpan(), false
 	err = s.useDatabase(func() error {
 		if !query.Spilled || s.spill == nil {
@@ -129,5 +139,8 @@ func (s *Store) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte
 	if isStopped {
 		return nil, nil, storage.ErrStepLimit
 	}
-	return page.rows, page.next, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return page.getResult()
 }

@@ -36,7 +36,8 @@ func (r resolvingReader) scan(keys span, order direction, visit func(key, value 
 type scanBatch struct {
 	separated *separatedRows
 	visit     func(key, value []byte) error
-	permit    *largeRowPermit
+	// maxValueBytes is that of the scan's span.
+	maxValueBytes int
 	// err has ended the scan.
 	err error
 	// expected is what remains of the scan's. Once that is used up, a batch has up to maxCount entries.
@@ -58,7 +59,7 @@ type scanEntry struct {
 var scanBatchPool = sync.Pool{New: func() any { return new(scanBatch) }}
 
 func (b *scanBatch) begin(separated *separatedRows, keys span, visit func(key, value []byte) error) {
-	b.separated, b.visit, b.permit, b.err = separated, visit, keys.permit, nil
+	b.separated, b.visit, b.maxValueBytes, b.err = separated, visit, keys.maxValueBytes, nil
 	b.expected, b.maxCount = keys.expected, minScanBatchCount
 	b.clearEntries()
 }
@@ -77,6 +78,9 @@ func (b *scanBatch) addEntry(key, value []byte) error {
 	byteCount, wasExpected := len(key)+cmp.Or(pointer.size, len(value)), b.expected.isPositive()
 	b.expected.keyCount--
 	b.expected.byteCount -= byteCount
+	if b.maxValueBytes > 0 && pointer.size > b.maxValueBytes {
+		pointer, value = rowPointer{}, nil
+	}
 	if pointer.id == 0 && len(b.entries) == 0 {
 		b.err = b.visit(key, value)
 		return b.err
@@ -85,7 +89,6 @@ func (b *scanBatch) addEntry(key, value []byte) error {
 	if pointer.id == 0 {
 		entry.value = b.copyBytes(value)
 	} else {
-		b.permit.acquireFor(pointer.size)
 		entry.lookupOffset = len(b.lookups)
 		b.lookups = append(b.lookups, valuelog.Lookup{ID: pointer.id, Key: entry.key})
 	}

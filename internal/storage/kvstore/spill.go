@@ -228,6 +228,7 @@ func scanWithSpill(applied, spilled reader, keys span, order direction, visit fu
 		return visitErr
 	}
 	remaining := keys
+	keys.maxValueBytes = 0 // A spilled row begins with its index.
 	err = spilled.scan(keys, order, func(key, data []byte) error {
 		index, row, err := splitSpilled(data)
 		if err != nil || index <= state.applied.Index {

@@ -59,8 +59,6 @@ type Store struct {
 	hasLegacyRequests, hasLaterConflicts atomic.Bool
 
 	lastWrites lastWrites
-	// largeRanges is largeRowPermit.semaphore.
-	largeRanges chan struct{}
 	// estimateMutex limits EstimateTableSizes to one core.
 	estimateMutex sync.Mutex
 
@@ -91,7 +89,6 @@ func Open(directory string, options Options) (*Store, error) {
 		allowsPointers: options.allowsPointers,
 		runBackground:  runGoroutine,
 		retention:      retention,
-		largeRanges:    newLargeRangeSemaphore(options.MaxLargeRangeCount),
 		openDatabase: func(directory string, mode openMode) (database, error) {
 			return openPebble(directory, mode, options, diskHealth)
 		},

@@ -452,7 +452,7 @@ var mutations = []mutation{
 	disableCondition("rebuilt_index_stays_unique", "engine/txn/evaluate/indexes.go", "definition.IsRebuilt"),
 	{"filter_passes_unfiltered_tables", "storage/kvstore/row_filter.go", "complete.mayContain(hash) || f.unfiltered.containsRow(key)", "complete.mayContain(hash)"},
 	{"census_scans_appended_tables", "storage/kvstore/value_collector.go", "c.markedTables | separated.appendedTables.Load()", "c.markedTables"},
-	{"large_range_needs_permit", "storage/kvstore/separated_scan.go", "b.permit.acquireFor(pointer.size)", ""},
+	{"range_omits_large_row", "storage/kvstore/separated_scan.go", "pointer, value = rowPointer{}, nil", ""},
 	{"census_scans_marked_tables", "storage/kvstore/value_collector.go", "m.markedTables |= getTableBit(key)", ""},
 	disableCondition("predecessor_keeps_value_in_use", "engine/txn/evaluate/indexes.go", "row.Found"),
 	disableCondition("predecessor_must_be_ready", "engine/txn/evaluate/indexes.go", "!index.DecodeProgress(row.Data).IsReady"),
