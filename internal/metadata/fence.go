@@ -47,6 +47,8 @@ type Fence struct {
 	// HasPendingLoss says that the lift records a possible loss for the fenced tables: Epoch's PendingLoss, or that of
 	// recordTornLogLosses.
 	HasPendingLoss bool `json:",omitempty"`
+	// LogCheck is nil in a fence from before api.ClusterVersion6.
+	LogCheck *LogCheck `json:",omitempty"`
 }
 
 // Predecessor is a replaced incarnation that has counted toward rules.
@@ -273,7 +275,7 @@ func (s *State) updateFences(coverage Coverage) {
 			continue
 		}
 		if s.FindFence(grant.Epoch) == nil {
-			s.Fences = append(s.Fences, Fence{Epoch: grant.Epoch})
+			s.Fences = append(s.Fences, Fence{Epoch: grant.Epoch, LogCheck: s.newLogCheck()})
 		}
 		fence := s.FindFence(grant.Epoch)
 		for node := range (grant.Eligible &^ s.GetCaughtUpReplicas()).All() {
@@ -333,6 +335,7 @@ func (s *State) liftFence(command *LiftFence) error {
 		})
 		s.Losses = command.DroppedWrites.AppendLoss(s.Losses, fence.Epoch, fence.GetTables())
 	}
+	s.Losses = command.UnverifiedWrites.AppendLoss(s.Losses, fence.Epoch, s.ListUnverifiedTables(fence))
 	s.addLiftedMerge(fence, command.Copies)
 	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })
 	s.updateLostWriteTables()

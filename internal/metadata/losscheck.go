@@ -30,6 +30,21 @@ type Unreported struct {
 // IsEmpty reports whether no evidence can follow.
 func (u *Unreported) IsEmpty() bool { return u.Nodes == 0 && len(u.GatewayIDs) == 0 }
 
+// Union returns those that u or other names. It does not modify their slices.
+func (u *Unreported) Union(other Unreported) Unreported {
+	if u.IsEmpty() {
+		return other
+	}
+	union := Unreported{u.Nodes | other.Nodes, slices.Clip(u.GatewayIDs), u.FollowsCleanStops}
+	union.FollowsCleanStops = u.FollowsCleanStops && (other.FollowsCleanStops || other.IsEmpty())
+	for _, id := range other.GatewayIDs {
+		if !slices.Contains(union.GatewayIDs, id) {
+			union.GatewayIDs = append(union.GatewayIDs, id)
+		}
+	}
+	return union
+}
+
 // UpdateLossCheck advances the LossCheck of CheckEpoch, and removes it once it awaits nothing.
 type UpdateLossCheck struct {
 	CheckEpoch uint64
@@ -92,7 +107,7 @@ func (s *State) addFailoverChecks(coverage Coverage) {
 	s.fitLossChecks()
 	for _, start := range s.History[:len(s.History)-1] {
 		tables := s.listUnverifiedTables(start.Epoch, coverage)
-		if len(tables) == 0 || s.FindFence(start.Epoch) != nil || s.FindLossCheck(start.Epoch) != nil {
+		if len(tables) == 0 || s.FindLossCheck(start.Epoch) != nil {
 			continue
 		}
 		end, _ := s.History.FindEnd(start.Epoch)
@@ -110,27 +125,25 @@ func (s *State) addFailoverChecks(coverage Coverage) {
 				check.GatewayIDs = append(check.GatewayIDs, gateway.GatewayID)
 			}
 		}
-		if !check.IsEmpty() && !s.IsLost(api.Position{Epoch: start.Epoch, Index: end + 1}) {
+		if fence := s.FindFence(start.Epoch); fence != nil {
+			fence.addLogCheck(&check)
+		} else if !check.IsEmpty() && !s.IsLost(api.Position{Epoch: start.Epoch, Index: end + 1}) {
 			s.addLossCheck(check)
 		}
 	}
 }
 
 // listUnverifiedTables returns every table if one uncertain reporter meets a log grant of epoch, and otherwise none.
-func (s *State) listUnverifiedTables(epoch uint64, coverage Coverage) (tables []api.TableID) {
+func (s *State) listUnverifiedTables(epoch uint64, coverage Coverage) []api.TableID {
 	if !slices.ContainsFunc(s.Grants, func(grant Grant) bool {
 		return grant.Epoch == epoch && grant.IsLogGrant() && grant.FindSoleHolders()&coverage.Uncertain != 0
 	}) {
 		return nil
 	}
-	for _, table := range s.ListClientTables() {
-		tables = append(tables, table.ID)
-	}
-	slices.Sort(tables)
-	return tables
+	return s.listClientTableIDs()
 }
 
-// fitLossChecks follows a fork that is lower than that of a check, and yields to a fence that has arisen since.
+// fitLossChecks follows a fork that is lower than that of a check, and moves a check into a fence that has arisen since.
 func (s *State) fitLossChecks() {
 	checks := s.LossChecks
 	s.LossChecks = nil
@@ -139,10 +152,12 @@ func (s *State) fitLossChecks() {
 		if slices.ContainsFunc(s.Grants, func(grant Grant) bool { return grant.Epoch == check.Epoch }) {
 			check.AfterIndex = end
 		}
-		switch {
+		switch fence := s.FindFence(check.Epoch); {
 		case !isInHistory:
 			s.dropLostWriteTable(check.Epoch)
-		case s.FindFence(check.Epoch) == nil:
+		case fence != nil:
+			fence.addLogCheck(&check)
+		default:
 			s.LossChecks = append(s.LossChecks, check)
 		}
 	}

@@ -15,6 +15,6 @@ That loss is [a limit of the fault model](../../docs/guide/guarantees.md#a-recen
 | Record the log grant in the fence | Not built: it is exact, but changes the control state |
 | Fence every table | Not built: each crash of that node would stop them all, and nodes of different releases would compute different fences |
 
-**Limit.** The lift counts the data nodes of its own time. If a third is added while the fence stands, it names only the fenced tables. No test or seed is known to reach that case.
+**Limit.** The lift counts the data nodes of its own time. If a third is added while the fence stands, it names only the fenced tables. That was [F903](f903-loss-record-depends-on-the-membership.md). This fix also caused [F901](f901-resubmission-undoes-a-delete.md), whose fix has replaced it with the second option.
 
 **Test.** `TestLossRecordNamesUnfencedTablesAfterARollbackOfTheOnlyCurrentLog`, for the record of the lift and for that of a loss check.

@@ -12,6 +12,34 @@ import (
 // A merge drops the writes that cannot have been acknowledged above the safe index. With Fence.HasPendingLoss, the safe
 // index may have been above the fork, so any of them may have been. The loss record then names those that precede the
 // last merged write too.
+//
+// The same holds with a metadata.Fence.LogCheck, if a node outside the log grant returns with entries that the sole holder
+// has lost. The lift's record begins at the first dropped write that no merged one follows, so that its list has those.
+// A second record names the earlier ones.
+
+// recordDropped follows the decision not to merge the orphaned write at index.
+func (s *selector) recordDropped(index uint64, write *logentry.Entry) {
+	if check := s.fence.LogCheck; check != nil && len(check.Tables) > 0 && !s.aborted[index] && len(write.Writes) > 0 {
+		s.dropped = append(s.dropped, index)
+	}
+}
+
+// getLossIndex returns the AfterIndex of the lift's loss record.
+func (j *job) getLossIndex() uint64 {
+	if offset, _ := slices.BinarySearch(j.dropped, j.getLastMerged()+1); offset < len(j.dropped) {
+		return j.dropped[offset] - 1
+	}
+	return j.getSurvivingIndex()
+}
+
+// listUnverifiedWrites returns metadata.LiftFence.UnverifiedWrites.
+func (j *job) listUnverifiedWrites() metadata.IndexRuns {
+	count, _ := slices.BinarySearch(j.dropped, j.getLossIndex()+1)
+	if count == 0 || j.fence.HasPendingLoss {
+		return metadata.IndexRuns{}
+	}
+	return metadata.NewIndexRuns(j.dropped[:count], len(j.fence.LogCheck.Tables))
+}
 
 // recordUnfenced records an orphan that changes no fenced table. The record of the other tables includes it.
 func (s *selector) recordUnfenced(index uint64, orphan *logentry.Entry) {

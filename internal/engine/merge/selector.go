@@ -58,6 +58,9 @@ type selector struct {
 	mergedUndecided []uint64
 	// unfenced holds the orphans that change no fenced table, ascending. It is set only for Fence.HasPendingLoss.
 	unfenced []uint64
+	// dropped holds the orphaned writes that are neither aborted nor selected, ascending. It is set only for a
+	// metadata.Fence.LogCheck with tables.
+	dropped []uint64
 }
 
 func newSelector(fence *metadata.Fence) selector {
@@ -140,7 +143,11 @@ func (s *selector) convert(index uint64, orphan *logentry.Entry) *logentry.Entry
 	if orphan.Kind != logentry.KindWrite || index <= max(s.fence.AfterIndex, s.skippedIndex) {
 		return nil
 	}
-	return s.selectCopy(logentry.KindMerged, index, orphan)
+	merged := s.selectCopy(logentry.KindMerged, index, orphan)
+	if merged == nil {
+		s.recordDropped(index, orphan)
+	}
+	return merged
 }
 
 // selectCopy returns a copy of the write at index if it may have committed, and otherwise nil.

@@ -36,6 +36,7 @@ func (c *catalog) addLosses() {
 	for i := range c.state.Fences {
 		if definition := c.state.FindLostWriteTable(c.state.Fences[i].Epoch); definition != nil {
 			c.lostWriteTables = append(c.lostWriteTables, definition.ID)
+			c.logged.Resubmittable = append(c.logged.Resubmittable, c.state.ListUnverifiedTables(&c.state.Fences[i])...)
 		}
 		c.addFlaggedTable(c.state.Fences[i].Epoch)
 	}

@@ -33,14 +33,13 @@ func findDependentLoss(state *metadata.State, epoch uint64) uint64 {
 			return loss.Epoch == epoch && loss.IsListed && slices.ContainsFunc(tables, isListed)
 		})
 	}
-	for _, later := range state.Losses {
+	for _, later := range state.ListPossibleLosses() {
 		if later.Epoch > epoch && later.AllowsResubmission() && sharesTable(later.Tables) {
 			return later.Epoch
 		}
 	}
 	for _, later := range state.Fences {
-		hasSharedTable := slices.ContainsFunc(later.Grants, func(grant metadata.Grant) bool { return sharesTable(grant.Tables) })
-		if later.Epoch > epoch && hasSharedTable {
+		if later.Epoch > epoch && sharesTable(append(later.GetTables(), state.ListUnverifiedTables(&later)...)) {
 			return later.Epoch
 		}
 	}

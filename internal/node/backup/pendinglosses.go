@@ -22,7 +22,7 @@ func (r *Result) addPendingLosses(tailLosses []metadata.Loss) {
 			r.Losses = append(r.Losses, loss)
 		}
 	}
-	for _, check := range r.State.LossChecks {
+	for _, check := range r.State.ListLossChecks() {
 		isInTail := slices.ContainsFunc(tailLosses, func(tail metadata.Loss) bool {
 			return tail.Epoch == check.Epoch && tail.AfterIndex <= check.AfterIndex
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // rollBackUnfencedWrite leaves a1 with a table grant for events and a log grant of its own. b1 then acknowledges a put
@@ -54,4 +55,48 @@ func TestLossRecordNamesUnfencedTablesAfterARollbackOfTheOnlyCurrentLog(t *testi
 			require.Contains(t, s.state.Losses[0].Tables, s.state.FindTable("bookings").ID)
 		})
 	}
+}
+
+// holdFenceAfterUnfencedRollback restarts a1 after rollBackUnfencedWrite. The fence stands until heal is called.
+func (s *scenario) holdFenceAfterUnfencedRollback() (position api.Position, heal func()) {
+	position = s.rollBackUnfencedWrite()
+	heal = s.dropMessages(matchChannels(func(*message) bool { return true }, host.ChannelMerge))
+	s.startNodes("a1")
+	s.waitForLeader(2)
+	require.NotNil(s.t, s.state.FindFence(1))
+	return position, heal
+}
+
+// F901: without the tombstone, a resubmission of the lost put would undo the delete.
+func TestUnfencedTableKeepsTheTombstonesOfTheTimeOfTheFence(t *testing.T) {
+	for _, isBeforeUpgrade := range []bool{false, true} {
+		t.Run(fmt.Sprint("isBeforeUpgrade=", isBeforeUpgrade), func(t *testing.T) {
+			config := newScenarioConfig(twoDataNodes)
+			config.startsOnPreviousRelease = isBeforeUpgrade
+			s := startScenario(t, config)
+			position, heal := s.holdFenceAfterUnfencedRollback()
+			deletion := newWrite("majority", api.Operation{Kind: api.OpDelete, Table: []byte("bookings"), Key: []byte("other")})
+			deletedAt := s.requireSuccess(s.startCall("b1", deletion)).Receipt.Position
+			require.NotNil(t, s.state.FindFence(1))
+			heal()
+			s.requireLift()
+			s.requireLossBefore(position, false)
+			tombstone, err := s.findLeader().process.store.GetTombstone(s.state.FindTable("bookings").ID, []byte("other"))
+			require.NoError(t, err)
+			require.Equal(t, deletedAt, tombstone)
+		})
+	}
+}
+
+// F903: the tables of the record do not depend on the membership at the lift.
+func TestLossRecordNamesUnfencedTablesAfterAThirdNodeWasAdded(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	position, heal := s.holdFenceAfterUnfencedRollback()
+	s.proposeOn(s.findLeader(), metadata.Command{AddMember: &metadata.Member{Name: "c1", Group: "c"}}, nil)
+	s.requireCondition(func() bool { return s.state.GetTopology().GetNodes().Count() == 3 })
+	require.NotNil(t, s.state.FindFence(1))
+	heal()
+	s.requireLift()
+	s.requireLossBefore(position, false)
+	require.Contains(t, s.state.Losses[0].Tables, s.state.FindTable("bookings").ID)
 }
