@@ -3,7 +3,6 @@ package document
 import (
 	"bytes"
 	"cmp"
-	"slices"
 )
 
 // Compare orders two values as an index does: by Kind, numbers by their exact value, and strings by their decoded bytes.
@@ -25,79 +24,71 @@ func Compare(a, b Value) int {
 }
 
 // IsEqual reports whether field and operand are equal as RFC 6902 defines it, which ignores the order of members. It
-// allocates only for operand, and stops at the first difference, so a large field costs nothing against a small operand.
+// allocates only for the members of operand, and stops at the first difference, so a large field costs nothing against a small
+// operand.
 func IsEqual(field, operand Value) bool {
 	if field.GetKind() < KindArray || field.GetKind() != operand.GetKind() {
 		return Compare(field, operand) == 0
 	}
-	expected, _ := parseTree(operand, 0)
-	return expected.matchText(field, 0) >= 0
+	var buffer smallMemberSlots
+	m := matcher{field: field, operand: newMemberTable(operand, estimateMemberCount(operand), buffer[:])}
+	m.unmatchedCount, _ = m.operand.addAllMembers()
+	fieldEnd, _ := m.matchValues(0, 0)
+	return fieldEnd >= 0 && m.unmatchedCount == 0
 }
 
-// tree is a completely parsed value. The members of an object are in the order of their names.
-type tree struct {
-	name     []byte
-	text     Value
-	children []tree
+// matcher compares two texts in place, in one pass over field.
+type matcher struct {
+	field   Value
+	operand memberTable
+	// unmatchedCount members of operand have not been found in field. No name is repeated, so none is found twice.
+	unmatchedCount int
 }
 
-// parseTree parses the value that begins at start, and returns the offset after it.
-func parseTree(text []byte, start int) (parsed tree, end int) {
-	if Value(text[start:]).GetKind() < KindArray {
-		end = skipValue(text, start)
-		return tree{text: text[start:end:end]}, end
-	}
-	for end = start + 1; ; {
-		name, childStart := findChild(text, end, text[start] == '{')
-		if childStart < 0 {
-			break
-		}
-		var child tree
-		child, end = parseTree(text, childStart)
-		if name != nil {
-			child.name = name.DecodeString()
-		}
-		parsed.children = append(parsed.children, child)
-	}
-	if text[start] == '{' {
-		slices.SortFunc(parsed.children, func(a, b tree) int { return bytes.Compare(a.name, b.name) })
-	}
-	end = skipSpace(text, end) + 1
-	parsed.text = text[start:end:end]
-	return parsed, end
-}
-
-// matchText returns the offset after the value that begins at start, or -1 if that differs from t.
-func (t *tree) matchText(text []byte, start int) (end int) {
-	kind := t.text.GetKind()
-	if Value(text[start:]).GetKind() != kind {
-		return -1
+// matchValues returns the offsets after the values that begin at the given ones. fieldEnd is -1 if they differ by more than
+// members that only operand has.
+func (m *matcher) matchValues(fieldStart, operandStart int) (fieldEnd, operandEnd int) {
+	field, operand := m.field, Value(m.operand.text)
+	kind := field[fieldStart:].GetKind()
+	if operand[operandStart:].GetKind() != kind {
+		return -1, 0
 	}
 	if kind < KindArray {
-		if end = skipValue(text, start); Compare(text[start:end], t.text) != 0 {
-			return -1
+		fieldEnd, operandEnd = skipValue(field, fieldStart), skipValue(operand, operandStart)
+		left, right := field[fieldStart:fieldEnd], operand[operandStart:operandEnd]
+		if !bytes.Equal(left, right) && Compare(left, right) != 0 {
+			return -1, 0
 		}
-		return end
+		return fieldEnd, operandEnd
 	}
-	end = start + 1
-	for offset := range t.children {
-		name, childStart := findChild(text, end, kind == KindObject)
-		isFound := childStart >= 0
-		if name != nil { // No name is repeated, so each one takes another child.
-			offset, isFound = slices.BinarySearchFunc(t.children, name.DecodeString(),
-				func(child tree, name []byte) int { return bytes.Compare(child.name, name) })
+	for fieldEnd, operandEnd = fieldStart+1, operandStart+1; ; {
+		name, fieldChild := findChild(field, fieldEnd, kind == KindObject)
+		_, operandChild := findChild(operand, operandEnd, false)
+		if fieldChild < 0 && operandChild < 0 {
+			return skipSpace(field, fieldEnd) + 1, skipSpace(operand, operandEnd) + 1
 		}
-		if !isFound {
-			return -1
+		if name != nil {
+			operandChild = m.findMember(operandStart, name)
 		}
-		if end = t.children[offset].matchText(text, childStart); end < 0 {
-			return -1
+		if fieldChild < 0 || operandChild < 0 {
+			return -1, 0
 		}
+		var childEnd int
+		if fieldEnd, childEnd = m.matchValues(fieldChild, operandChild); fieldEnd < 0 {
+			return -1, 0
+		}
+		operandEnd = max(operandEnd, childEnd)
 	}
-	if _, childStart := findChild(text, end, kind == KindObject); childStart >= 0 {
+}
+
+// findMember returns the start of the value with name in the object of operand that begins at objectStart, or -1.
+func (m *matcher) findMember(objectStart int, name Value) int {
+	slot := m.operand.findSlot(objectStart, name.DecodeString())
+	if slot.nameStart == 0 {
 		return -1
 	}
-	return skipSpace(text, end) + 1
+	m.unmatchedCount--
+	return m.operand.findValue(slot)
 }
 
 // ParseOperand is Parse for a value that a client compares with fields. It also rejects a number beyond MaxExponent, so

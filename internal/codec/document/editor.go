@@ -1,165 +1,116 @@
 package document
 
 import (
-	"bytes"
-	"slices"
+	"unsafe"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tervola/quorate/internal/api"
 )
 
-// A patch splits only the containers on its paths into their children, each once. Everything else stays a slice of the
-// original text. So 1,000 operations on a large document cost about as much as one, which splicing the text for each
-// operation would not achieve.
+// A JSON Patch splits only the containers on its paths, each once, and gives a node only to the children that it addresses.
+// Everything else stays a slice of the original text. So 1,000 operations on a large document cost about as much as one,
+// which splicing the text for each operation would not achieve.
 
 const (
-	// maxLinearSearches of an object take about as long as indexing its members.
-	maxLinearSearches = 8
-	// nodeWork accounts for allocating one node, and for writing it out.
-	nodeWork = 16
+	// childWork accounts for finding one child of a container.
+	childWork = 16
+	// startBytes is an element of container.starts, with the rounding of the allocator.
+	startBytes = 5
+	// containerBytes is a container with its first segments. nodeBytes is a node, and its part of the growth of segments.
+	containerBytes = int(unsafe.Sizeof(container{}) + 4*unsafe.Sizeof(segment{}))
+	nodeBytes      = int(unsafe.Sizeof(node{}) + 8*unsafe.Sizeof(segment{}))
 )
 
 // node is a value in a document that is being edited.
 type node struct {
-	// source is everything between two separators: white space, the name and colon of a member, and the value. It is
-	// nil in a removed member.
+	// source is everything between two separators: white space, the name and colon of a member, and the original value.
 	source               []byte
 	valueStart, valueEnd int32
-	// replacement, unless nil, takes the position of that value.
-	replacement *replacement
+	// The current value is container if it has been split, and text is then nil.
+	text      Value
+	container *container
+	// addedName is the name of a member that the patch has added.
+	addedName string
 }
 
-// replacement is either text, or a container that has been split.
-type replacement struct {
-	text     Value
-	isObject bool
-	children []node
-	// trailingSpace precedes the closing bracket.
-	trailingSpace []byte
-	// offsets maps the name of each member to its offset in children, once searchCount exceeds maxLinearSearches.
-	offsets     map[string]int
-	searchCount int
-}
-
-// editor changes one document. Its methods return a *Failure or ErrWorkLimit.
+// editor changes one document. Its methods return a *Failure, ErrWorkLimit or ErrMemoryLimit.
 type editor struct {
-	root node
+	root *node
 	work *Work
 }
 
-// getUnsplitText returns nil for a container that has been split.
-func (n *node) getUnsplitText() Value {
-	if n.replacement != nil {
-		return n.replacement.text
+func newNode(source []byte, valueStart int) *node {
+	end := findTextEnd(source)
+	return &node{source: source, valueStart: int32(valueStart), valueEnd: int32(end), text: source[valueStart:end]}
+}
+
+// findTextEnd returns the start of the white space that ends text.
+func findTextEnd(text []byte) int {
+	end := len(text)
+	for isSpace(text[end-1]) {
+		end--
 	}
-	return n.source[n.valueStart:n.valueEnd]
+	return end
 }
 
-func (n *node) setText(text Value) { n.replacement = &replacement{text: text} }
-
-func (n *node) getName() []byte {
-	start := skipSpace(n.source, 0)
-	return Value(n.source[start:skipString(n.source, start)]).DecodeString()
-}
+func (n *node) setText(text Value) { n.text, n.container = text, nil }
 
 // split returns the children of n, or nil if it is no container.
-func (e *editor) split(n *node) (*replacement, error) {
-	text := n.getUnsplitText()
-	if text == nil {
-		return n.replacement, nil
+func (e *editor) split(n *node) (*container, error) {
+	if n.text == nil || n.text.GetKind() < KindArray {
+		return n.container, nil
 	}
-	if text.GetKind() < KindArray {
-		return nil, nil
-	}
-	if err := e.work.Spend(len(text)); err != nil {
+	if err := e.work.Spend(len(n.text)); err != nil {
 		return nil, err
 	}
-	container := &replacement{isObject: text[0] == '{'}
-	// Commas in strings and nested values make this an overestimate, and it saves the first reallocations.
-	container.children = make([]node, 0, min(bytes.Count(text, []byte(","))+2, 24))
-	for start := 1; ; {
-		_, valueStart := findChild(text, start, container.isObject)
-		if valueStart < 0 {
-			container.trailingSpace = text[start : len(text)-1]
-			break
-		}
-		valueEnd := skipValue(text, valueStart)
-		end := skipSpace(text, valueEnd)
-		child := node{source: text[start:end], valueStart: int32(valueStart - start), valueEnd: int32(valueEnd - start)}
-		start = end + 1
-		if text[end] != ',' {
-			child.source, start = child.source[:child.valueEnd], valueEnd
-		}
-		container.children = append(container.children, child)
-	}
-	n.replacement = container
-	if err := e.work.Spend(nodeWork * len(container.children)); err != nil {
+	c, err := newContainer(n.text, e.work.Meter)
+	if err != nil {
 		return nil, err
 	}
-	return container, nil
+	n.container, n.text = c, nil
+	return n.container, e.work.Spend(childWork * int(n.container.childCount))
 }
 
-// findOffset returns the offset in children that token selects, or -1.
-func (c *replacement) findOffset(token string) int {
-	if !c.isObject {
-		if index := parseIndex(token); index < len(c.children) {
-			return index
+// findSegment returns the offset of the segment whose node token selects, or -1.
+func (e *editor) findSegment(c *container, token string) (offset int, err error) {
+	if c.isObject() && c.members == nil && c.searchCount >= maxLinearSearches {
+		if err := e.work.ChargeBytes(containerBytes + 9*countMemberSlots(len(c.starts))); err != nil {
+			return -1, err
 		}
-		return -1
+		c.buildMemberTable()
 	}
-	c.searchCount++
-	if c.searchCount <= maxLinearSearches {
-		return slices.IndexFunc(c.children, func(child node) bool { return child.source != nil && string(child.getName()) == token })
+	if err := e.work.ChargeBytes(nodeBytes); err != nil {
+		return -1, err
 	}
-	if c.offsets == nil {
-		c.offsets = make(map[string]int, len(c.children))
-		for i := range c.children {
-			if c.children[i].source != nil {
-				c.offsets[string(c.children[i].getName())] = i
-			}
-		}
+	if c.isObject() {
+		return c.findMember(token), nil
 	}
-	if offset, isFound := c.offsets[token]; isFound {
-		return offset
+	if index := parseIndex(token); 0 <= index && index < int(c.childCount) {
+		return c.findElement(index), nil
 	}
-	return -1
+	return -1, nil
 }
 
-// appendMember adds a member, whose value the caller may replace.
-func (c *replacement) appendMember(name string, value Value) *node {
-	source := append(appendQuoted(nil, name), ':')
-	if c.offsets != nil {
-		c.offsets[name] = len(c.children)
-	}
-	c.children = append(c.children, node{source: source, valueStart: int32(len(source)), valueEnd: int32(len(source))})
-	member := &c.children[len(c.children)-1]
-	member.setText(value)
-	return member
-}
-
-func (c *replacement) removeMember(name string, offset int) {
-	c.children[offset] = node{}
-	delete(c.offsets, name)
-}
-
-// findNode returns nil if pointer selects nothing. The result is valid until the next addition or removal.
-func (e *editor) findNode(pointer Pointer) (*node, error) {
-	n := &e.root
-	for _, token := range pointer {
-		container, err := e.split(n)
-		if container == nil {
+// findNode returns nil if pointer selects nothing.
+func (e *editor) findNode(pointer jsontext.Pointer) (*node, error) {
+	n := e.root
+	for token := range pointer.Tokens() {
+		c, err := e.split(n)
+		if c == nil || err != nil {
 			return nil, err
 		}
-		offset := container.findOffset(token)
+		offset, err := e.findSegment(c, token)
 		if offset < 0 {
-			return nil, nil
+			return nil, err
 		}
-		n = &container.children[offset]
+		n = c.segments[offset].node
 	}
 	return n, nil
 }
 
 // requireNode is findNode for a value that must exist.
-func (e *editor) requireNode(pointer Pointer) (*node, error) {
+func (e *editor) requireNode(pointer jsontext.Pointer) (*node, error) {
 	n, err := e.findNode(pointer)
 	if n == nil && err == nil {
 		err = errMissingTarget
@@ -167,108 +118,96 @@ func (e *editor) requireNode(pointer Pointer) (*node, error) {
 	return n, err
 }
 
-// requireParent returns the container of what pointer, which is not empty, selects.
-func (e *editor) requireParent(pointer Pointer) (container *replacement, token string, err error) {
-	n, err := e.findNode(pointer[:len(pointer)-1])
+// requireParent returns the container of what pointer, which is not empty, selects, and the result of findSegment there.
+func (e *editor) requireParent(pointer jsontext.Pointer) (c *container, token string, offset int, err error) {
+	n, err := e.findNode(pointer.Parent())
 	if n != nil {
-		container, err = e.split(n)
+		c, err = e.split(n)
 	}
-	if container == nil && err == nil {
+	if c == nil && err == nil {
 		err = errMissingParent
 	}
-	return container, pointer[len(pointer)-1], err
+	if token = pointer.LastToken(); err == nil {
+		offset, err = e.findSegment(c, token)
+	}
+	return c, token, offset, err
 }
 
-func (e *editor) addValue(pointer Pointer, value Value) error {
-	if len(pointer) == 0 {
+func (e *editor) addValue(pointer jsontext.Pointer, value Value) error {
+	if pointer == "" {
 		e.root.setText(value)
 		return nil
 	}
-	container, token, err := e.requireParent(pointer)
-	if err != nil {
-		return err
+	c, token, offset, err := e.requireParent(pointer)
+	if err == nil {
+		err = e.work.ChargeBytes(nodeBytes)
 	}
-	if container.isObject {
-		if offset := container.findOffset(token); offset >= 0 {
-			container.children[offset].setText(value)
-		} else {
-			container.appendMember(token, value)
-		}
-		return nil
-	}
-	index := parseIndex(token)
-	if token == "-" {
-		index = len(container.children)
-	}
-	if index < 0 || index > len(container.children) {
-		return errArrayIndex
-	}
-	container.children = slices.Insert(container.children, index, node{source: value, valueEnd: int32(len(value))})
-	return e.work.Spend(len(container.children) - index)
-}
-
-// removeValue needs a pointer that is not empty.
-func (e *editor) removeValue(pointer Pointer) error {
-	container, token, err := e.requireParent(pointer)
-	if err != nil {
-		return err
-	}
-	offset := container.findOffset(token)
 	switch {
-	case offset < 0:
-		return errMissingTarget
-	case container.isObject:
-		container.removeMember(token, offset)
-		return nil
-	}
-	container.children = slices.Delete(container.children, offset, offset+1)
-	return e.work.Spend(len(container.children) - offset)
-}
-
-// mergeObject applies patch, which is a KindObject, as RFC 7396 defines.
-func (e *editor) mergeObject(n *node, patch Value) error {
-	if err := e.work.Spend(len(patch)); err != nil {
+	case err != nil:
 		return err
-	}
-	if text := n.getUnsplitText(); text.GetKind() != KindObject {
-		n.setText(Value("{}"))
-	}
-	container, err := e.split(n)
-	if err != nil {
-		return err
-	}
-	for name, value := range patch.Members() {
-		offset := container.findOffset(string(name))
-		var member *node
-		switch {
-		case value.GetKind() == KindNull && offset >= 0:
-			container.removeMember(string(name), offset)
-			continue
-		case value.GetKind() == KindNull:
-			continue
-		case offset >= 0:
-			member = &container.children[offset]
-		default:
-			member = container.appendMember(string(name), Null)
-		}
-		if value.GetKind() != KindObject {
-			member.setText(value)
-		} else if err := e.mergeObject(member, value); err != nil {
-			return err
-		}
+	case !c.isObject():
+		return e.insertElement(c, token, offset, value)
+	case offset >= 0:
+		c.segments[offset].node.setText(value)
+	default:
+		source := append(appendQuoted(make([]byte, 0, len(token)+len(`"":`)), token), ':')
+		end := int32(len(source))
+		c.insertChild(len(c.segments), &node{source: source, valueStart: end, valueEnd: end, text: value, addedName: token})
 	}
 	return nil
 }
 
+// insertElement takes the result of findSegment for token.
+func (e *editor) insertElement(c *container, token string, offset int, value Value) error {
+	index := parseIndex(token)
+	if token == "-" || index == int(c.childCount) {
+		index, offset = int(c.childCount), len(c.segments)
+	}
+	if offset < 0 {
+		return errArrayIndex
+	}
+	c.insertChild(offset, &node{text: value})
+	return e.work.Spend(int(c.childCount) - index)
+}
+
+// removeValue needs a pointer that is not empty.
+func (e *editor) removeValue(pointer jsontext.Pointer) error {
+	c, token, offset, err := e.requireParent(pointer)
+	switch {
+	case err != nil:
+		return err
+	case offset < 0:
+		return errMissingTarget
+	}
+	if c.removeChild(offset); c.isObject() {
+		return nil
+	}
+	return e.work.Spend(int(c.childCount) - parseIndex(token))
+}
+
 // getText returns the current text of n.
 func (e *editor) getText(n *node) (Value, error) {
-	text := n.getUnsplitText()
-	if text == nil {
-		text = n.appendValue(nil)
+	if n.text == nil {
+		return e.buildText(n.countValueBytes(), n.appendValue)
 	}
-	if err := e.work.Spend(len(text)); err != nil {
+	if err := e.work.Spend(len(n.text)); err != nil {
 		return nil, err
 	}
+	return n.text, checkResult(n.text)
+}
+
+// buildText returns the byteCount bytes that appendText appends.
+func (e *editor) buildText(byteCount int, appendText func([]byte) []byte) ([]byte, error) {
+	if err := e.work.Spend(min(byteCount, api.MaxValueBytes)); err != nil {
+		return nil, err
+	}
+	if byteCount > api.MaxValueBytes {
+		return nil, errResultSize
+	}
+	if err := e.work.ChargeBytes(byteCount + byteCount/8); err != nil { // The allocator rounds up by at most an eighth.
+		return nil, err
+	}
+	text := appendText(make([]byte, 0, byteCount))
 	return text, checkResult(text)
 }
 
@@ -284,31 +223,44 @@ func checkResult(text []byte) error {
 	}
 }
 
-// appendSource appends n with its name and white space. It may stop once output exceeds api.MaxValueBytes.
-func (n *node) appendSource(output []byte) []byte {
-	if n.replacement == nil {
-		return append(output, n.source...)
+func (n *node) countSourceBytes() int {
+	return len(n.source) - int(n.valueEnd-n.valueStart) + n.countValueBytes()
+}
+
+func (n *node) countValueBytes() int {
+	c := n.container
+	if c == nil {
+		return len(n.text)
 	}
+	byteCount := max(len(c.segments), 1) + len(c.getEnding()) // The opening bracket, and the commas.
+	for _, s := range c.segments {
+		if s.node != nil {
+			byteCount += s.node.countSourceBytes()
+		} else {
+			byteCount += len(c.getSource(s.first, s.end))
+		}
+	}
+	return byteCount
+}
+
+// appendSource appends n with its name and white space.
+func (n *node) appendSource(output []byte) []byte {
 	return append(n.appendValue(append(output, n.source[:n.valueStart]...)), n.source[n.valueEnd:]...)
 }
 
 func (n *node) appendValue(output []byte) []byte {
-	if text := n.getUnsplitText(); text != nil {
-		return append(output, text...)
+	c := n.container
+	if c == nil {
+		return append(output, n.text...)
 	}
-	container, brackets := n.replacement, "[]"
-	if container.isObject {
-		brackets = "{}"
-	}
-	output = append(output, brackets[0])
+	output = append(output, c.text[0])
 	start := len(output)
-	for i := 0; i < len(container.children) && len(output) <= api.MaxValueBytes; i++ {
-		if child := &container.children[i]; child.source != nil {
-			if len(output) > start {
-				output = append(output, ',')
-			}
-			output = child.appendSource(output)
+	for _, s := range c.segments {
+		if output = appendSeparator(output, start); s.node != nil {
+			output = s.node.appendSource(output)
+		} else {
+			output = append(output, c.getSource(s.first, s.end)...)
 		}
 	}
-	return append(append(output, container.trailingSpace...), brackets[1])
+	return append(output, c.getEnding()...)
 }

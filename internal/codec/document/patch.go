@@ -3,7 +3,8 @@ package document
 import (
 	"errors"
 	"fmt"
-	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -11,20 +12,8 @@ import (
 // MaxPatchOperations limits the operations of one JSON Patch.
 const MaxPatchOperations = 1000
 
-// ErrWorkLimit says that a Work has been used up.
-var ErrWorkLimit = errors.New("the work limit is exceeded")
-
-// Work bounds the time and the memory of an evaluation. Its unit is one byte that is parsed or copied, or one
-// element of an array that is shifted.
-type Work struct{ Spent, Limit int }
-
-// Spend returns ErrWorkLimit if amount takes w beyond its limit.
-func (w *Work) Spend(amount int) error {
-	if w.Spent += amount; w.Spent > w.Limit {
-		return ErrWorkLimit
-	}
-	return nil
-}
+// sumBytesPerDigit bounds what package big allocates for an increment, and for its check in ParsePatch.
+const sumBytesPerDigit = 32
 
 // Failure says why a valid patch does not apply to a document. Cause is logged and outlives the row, so it quotes
 // neither the document nor the patch.
@@ -51,12 +40,11 @@ type Patch struct {
 	// merge is nil in a JSON Patch.
 	merge      Value
 	operations []patchOperation
-	textBytes  int
 }
 
 type patchOperation struct {
 	kind       *patchOperationKind
-	path, from Pointer
+	path, from jsontext.Pointer
 	value      Value
 }
 
@@ -84,11 +72,11 @@ func ParsePatch(text []byte) (Patch, error) {
 	case err != nil:
 		return Patch{}, fmt.Errorf("the patch is not JSON: %w", err)
 	case value.GetKind() == KindObject:
-		return Patch{merge: value, textBytes: len(text)}, nil
+		return Patch{merge: value}, nil
 	case value.GetKind() != KindArray:
 		return Patch{}, fmt.Errorf("the patch is %s; expected an array (JSON Patch) or an object (JSON Merge Patch)", value.GetKind())
 	}
-	patch := Patch{textBytes: len(text)}
+	var patch Patch
 	for element := range value.Elements() {
 		if len(patch.operations) == MaxPatchOperations {
 			return Patch{}, fmt.Errorf("the patch exceeds the limit of %d operations", MaxPatchOperations)
@@ -139,11 +127,13 @@ func parsePatchOperation(object Value) (operation patchOperation, err error) {
 	return operation, operation.checkOperands()
 }
 
-func parsePointerMember(name string, value Value) (Pointer, error) {
+// parsePointerMember leaves the tokens in the text, because a Pointer takes up to 16 times its size.
+func parsePointerMember(name string, value Value) (jsontext.Pointer, error) {
 	if value == nil || value.GetKind() != KindString {
-		return nil, fmt.Errorf(`member %q must be a string with a JSON Pointer, such as "/status"`, name)
+		return "", fmt.Errorf(`member %q must be a string with a JSON Pointer, such as "/status"`, name)
 	}
-	return ParsePointer(string(value.DecodeString()))
+	text := string(value.DecodeString())
+	return jsontext.Pointer(text), checkPointer(text)
 }
 
 func (o *patchOperation) checkOperands() error {
@@ -152,7 +142,7 @@ func (o *patchOperation) checkOperands() error {
 		return fmt.Errorf(`%q needs the member "value"`, name)
 	case name == "remove" && len(o.path) == 0:
 		return errors.New(`"remove" cannot remove the whole document; use DELETE`)
-	case name == "move" && len(o.from) < len(o.path) && slices.Equal(o.from, o.path[:len(o.from)]):
+	case name == "move" && o.from != o.path && o.from.Contains(o.path):
 		return errors.New(`"move" cannot move a value into itself`)
 	case name == "test":
 		return checkExponents(o.value)
@@ -167,18 +157,19 @@ func (o *patchOperation) checkOperands() error {
 }
 
 // Apply returns the patched text of a row, which Parse has accepted. It keeps the white space around the document too.
-// An error is a *Failure or ErrWorkLimit.
+// An error is a *Failure, ErrWorkLimit or ErrMemoryLimit.
 func (p *Patch) Apply(text []byte, work *Work) ([]byte, error) {
-	start, end := skipSpace(text, 0), len(text)
-	for isSpace(text[end-1]) {
-		end--
-	}
-	e := editor{root: node{source: text, valueStart: int32(start), valueEnd: int32(end)}, work: work}
 	if p.merge != nil {
-		if err := e.mergeObject(&e.root, p.merge); err != nil {
+		result, err := applyMerge(text, skipSpace(text, 0), findTextEnd(text), p.merge, work)
+		if err == nil {
+			err = work.Spend(min(len(result), api.MaxValueBytes))
+		}
+		if err != nil {
 			return nil, err
 		}
+		return result, checkResult(result)
 	}
+	e := editor{root: newNode(text, skipSpace(text, 0)), work: work}
 	for i := range p.operations {
 		operation := &p.operations[i]
 		err := operation.kind.apply(&e, operation)
@@ -189,11 +180,7 @@ func (p *Patch) Apply(text []byte, work *Work) ([]byte, error) {
 			return nil, err
 		}
 	}
-	result := e.root.appendSource(make([]byte, 0, len(text)+p.textBytes))
-	if err := work.Spend(len(result)); err != nil {
-		return nil, err
-	}
-	return result, checkResult(result)
+	return e.buildText(e.root.countSourceBytes(), e.root.appendSource)
 }
 
 func applyReplace(e *editor, operation *patchOperation) error {
@@ -204,7 +191,7 @@ func applyReplace(e *editor, operation *patchOperation) error {
 	return err
 }
 
-func (e *editor) requireText(pointer Pointer) (Value, error) {
+func (e *editor) requireText(pointer jsontext.Pointer) (Value, error) {
 	source, err := e.requireNode(pointer)
 	if err != nil {
 		return nil, err
@@ -222,7 +209,7 @@ func applyCopy(e *editor, operation *patchOperation) error {
 
 func applyMove(e *editor, operation *patchOperation) error {
 	text, err := e.requireText(operation.from)
-	if err != nil || slices.Equal(operation.from, operation.path) {
+	if err != nil || operation.from == operation.path {
 		return err
 	}
 	if err := e.removeValue(operation.from); err != nil {
@@ -249,13 +236,16 @@ func applyIncrement(e *editor, operation *patchOperation) error {
 	if err != nil {
 		return err
 	}
-	text := target.getUnsplitText()
+	text := target.text
 	if text == nil || text.GetKind() != KindNumber {
 		return errNotNumber
 	}
 	result, err := addNumbers(text, operation.value)
 	if err != nil {
 		return errResultDigits
+	}
+	if err := e.work.ChargeBytes(sumBytesPerDigit * (len(text) + len(result))); err != nil { // MaxSumDigits bounds the excess.
+		return err
 	}
 	target.setText(result)
 	// Converting between decimal and binary takes longer than parsing.

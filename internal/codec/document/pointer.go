@@ -23,21 +23,28 @@ type Pointer []string
 
 // ParsePointer decodes text, such as /containers/0/number.
 func ParsePointer(text string) (Pointer, error) {
-	switch {
-	case len(text) > MaxPointerBytes:
-		return nil, fmt.Errorf("pointer is too large: %d bytes exceeds the limit of %d", len(text), MaxPointerBytes)
-	case text != "" && text[0] != '/':
-		return nil, fmt.Errorf("pointer %.64q does not start with '/'; expected a JSON Pointer such as /status", text)
-	case !utf8.ValidString(text):
-		return nil, fmt.Errorf("pointer %.64q is not UTF-8", text)
-	case !jsontext.Pointer(text).IsValid():
-		return nil, fmt.Errorf("pointer %.64q has a '~' that starts neither ~0 (for '~') nor ~1 (for '/')", text)
+	if err := checkPointer(text); err != nil {
+		return nil, err
 	}
 	pointer := make(Pointer, 0, strings.Count(text, "/"))
 	for token := range jsontext.Pointer(text).Tokens() {
 		pointer = append(pointer, token)
 	}
 	return pointer, nil
+}
+
+func checkPointer(text string) error {
+	switch {
+	case len(text) > MaxPointerBytes:
+		return fmt.Errorf("pointer is too large: %d bytes exceeds the limit of %d", len(text), MaxPointerBytes)
+	case text != "" && text[0] != '/':
+		return fmt.Errorf("pointer %.64q does not start with '/'; expected a JSON Pointer such as /status", text)
+	case !utf8.ValidString(text):
+		return fmt.Errorf("pointer %.64q is not UTF-8", text)
+	case !jsontext.Pointer(text).IsValid():
+		return fmt.Errorf("pointer %.64q has a '~' that starts neither ~0 (for '~') nor ~1 (for '/')", text)
+	}
+	return nil
 }
 
 // String returns the text that ParsePointer decodes to p.

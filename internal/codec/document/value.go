@@ -53,6 +53,10 @@ type validator struct {
 
 var validators = sync.Pool{New: func() any { return new(validator) }}
 
+// maxSmallTextBytes is the largest text in which jsontext finds the repeated names. That saves a pass, but allocates 15 times
+// the size of an object.
+const maxSmallTextBytes = 16 << 10
+
 // Parse returns text as a Value, which shares its memory. It rejects invalid UTF-8, an unpaired surrogate, a duplicate
 // member name and nesting beyond MaxDepth. An error names a byte offset, and quotes at most one character of text.
 func Parse(text []byte) (Value, error) {
@@ -61,7 +65,8 @@ func Parse(text []byte) (Value, error) {
 	}
 	v := validators.Get().(*validator)
 	v.input = *bytes.NewBuffer(text)
-	v.decoder.Reset(&v.input)
+	isLarge := len(text) > maxSmallTextBytes
+	v.decoder.Reset(&v.input, jsontext.AllowDuplicateNames(isLarge))
 	value, err := v.decoder.ReadValue()
 	end := int(v.decoder.InputOffset())
 	v.input = bytes.Buffer{}
@@ -78,6 +83,12 @@ func Parse(text []byte) (Value, error) {
 		return nil, err
 	case skipSpace(text, end) < len(text):
 		return nil, fmt.Errorf("at byte %d: text follows the value", skipSpace(text, end))
+	}
+	if isLarge {
+		members := newMemberTable(text, estimateMemberCount(text), nil)
+		if _, repeatedOffset := members.addAllMembers(); repeatedOffset >= 0 {
+			return nil, fmt.Errorf("at byte %d: %w", repeatedOffset, jsontext.ErrDuplicateName)
+		}
 	}
 	return text[end-len(value) : end : end], nil
 }
@@ -127,7 +138,7 @@ func (v Value) DecodeString() []byte {
 	if bytes.IndexByte(v, '\\') < 0 {
 		return v[1 : len(v)-1]
 	}
-	decoded, _ := jsontext.AppendUnquote(nil, []byte(v)) // It fails only on invalid text.
+	decoded, _ := jsontext.AppendUnquote(make([]byte, 0, len(v)), []byte(v)) // It fails only on invalid text.
 	return decoded
 }
 
@@ -191,13 +202,21 @@ func skipSpace(text []byte, offset int) int {
 
 // skipString returns the offset after the string whose opening quote is at start, or a larger one if it has no end.
 func skipString(text []byte, start int) int {
-	i := start + 1
-	for ; i < len(text) && text[i] != '"'; i++ {
-		if text[i] == '\\' {
-			i++
+	for end := start + 1; ; end++ {
+		length := bytes.IndexByte(text[end:], '"')
+		if length < 0 {
+			return len(text) + 1
+		}
+		end += length
+		// The opening quote ends the search for the backslashes before this one.
+		escapeStart := end
+		for text[escapeStart-1] == '\\' {
+			escapeStart--
+		}
+		if (end-escapeStart)%2 == 0 {
+			return end + 1
 		}
 	}
-	return i + 1
 }
 
 // skipValue returns the offset after the value that begins at start.
