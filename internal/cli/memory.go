@@ -33,7 +33,7 @@ type collector struct {
 
 func newNodeCollector(budget memory.Budget, headroomBytes int64) collector {
 	return collector{min(headroomBytes, budget.HeapBytes/2), func(liveBytes int64) int64 {
-		return budget.GetHeapLimit(liveBytes, max(memory.MeasureUsedBytes()-readHeap().residentBytes, 0))
+		return budget.GetHeapLimit(liveBytes, max(budget.MeasureUsedBytes()-readHeap().residentBytes, 0))
 	}}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/node"
 	"github.com/tervola/quorate/internal/node/config"
+	"github.com/tervola/quorate/internal/node/memory"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
 
@@ -50,6 +51,11 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	reloadOnHangup(logger, identity)
 	if c.Supervised {
 		go exitWithSupervisor()
+	}
+	if limitBytes := memory.DetectTotalBytes(); int64(tuning.Memory) > limitBytes {
+		logger.Warn("the setting memory exceeds the limit of the machine or the control group, which applies instead",
+			"memory_bytes", int64(tuning.Memory), "limit_bytes", limitBytes)
+		tuning.Memory = 0
 	}
 	budget := tuning.GetMemoryBudget()
 	go newNodeCollector(budget, int64(tuning.GCHeadroom)).run(ctx)

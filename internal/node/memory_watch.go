@@ -22,7 +22,7 @@ func (i *instance) watchMemory() {
 	}
 	var reported api.MemoryState
 	for isDue := d != nil; isDue; isDue = sleep.For(i.ctx, memoryPollInterval) {
-		usedBytes, index := memory.MeasureUsedBytes(), d.store.GetIndexState()
+		usedBytes, index := i.node.options.Memory.MeasureUsedBytes(), d.store.GetIndexState()
 		state := api.MemoryState{Level: gauge.ObserveUse(usedBytes), IsStoreCold: index.IsCold}
 		if index.IsFull {
 			state.Level = max(state.Level, api.MemoryLow)
@@ -47,6 +47,7 @@ func (i *instance) watchMemory() {
 
 func (w sampleWriter) writeMemory(d *dataPlane) {
 	w.writeGauge("quorate_memory_budget_bytes", "The node's memory budget.", float64(d.instance.node.options.Memory.TotalBytes))
-	w.writeGauge("quorate_memory_used_bytes", "Resident memory that the kernel cannot reclaim.", float64(memory.MeasureUsedBytes()))
+	w.writeGauge("quorate_memory_used_bytes", "Memory that the kernel cannot reclaim, also if it is swapped.",
+		float64(d.instance.node.options.Memory.MeasureUsedBytes()))
 	w.writeGauge("quorate_memory_level", "0 is normal, 1 low, 2 exhausted and 3 critical.", float64(d.memoryLevel.Load()))
 }

@@ -10,8 +10,6 @@ import (
 	"cmp"
 	"runtime/debug"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
@@ -43,12 +41,6 @@ type Budget struct {
 	BlockCacheBytes, RowCacheBytes, WriteBufferBytes int64
 	// RequestIDBytes keeps request IDs beyond their retention.
 	RequestIDBytes int64
-}
-
-// DetectTotalBytes returns the limit of the process's control group, or else the machine's memory.
-func DetectTotalBytes() int64 {
-	byteCount, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	return cmp.Or(int64(byteCount), FullSizeBytes)
 }
 
 // NewBudget returns the default division of totalBytes. A change of a field is at the cost of GetIndexBytes.
@@ -102,7 +94,9 @@ func (b Budget) GetStepBytes() int64 {
 
 // CanAllocate reports whether byteCount more stay below api.MemoryExhausted. It frees the heap's garbage if they need that.
 func (b Budget) CanAllocate(byteCount int64) bool {
-	hasRoom := func() bool { return MeasureUsedBytes()+byteCount < b.TotalBytes*levelPercents[api.MemoryExhausted]/100 }
+	hasRoom := func() bool {
+		return b.MeasureUsedBytes()+byteCount < b.TotalBytes*levelPercents[api.MemoryExhausted]/100
+	}
 	if hasRoom() {
 		return true
 	}

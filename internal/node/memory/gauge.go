@@ -1,12 +1,6 @@
 package memory
 
-import (
-	"os"
-
-	"github.com/prometheus/procfs"
-
-	"github.com/tervola/quorate/internal/api"
-)
+import "github.com/tervola/quorate/internal/api"
 
 // levelPercents has the use at which each api.MemoryLevel begins. It ends hysteresisPercent below that.
 var levelPercents = [...]int64{api.MemoryNormal: 0, api.MemoryLow: 80, api.MemoryExhausted: 87, api.MemoryCritical: 94}
@@ -30,15 +24,4 @@ func (g *Gauge) ObserveUse(usedBytes int64) api.MemoryLevel {
 	}
 	g.level = level
 	return level
-}
-
-// MeasureUsedBytes returns the process's resident memory without that of files, which the kernel can reclaim. It is 0
-// on systems other than Linux.
-func MeasureUsedBytes() int64 {
-	process, err := procfs.Self()
-	if err != nil {
-		return 0
-	}
-	pages, _ := process.Statm()
-	return int64(pages.Resident-pages.Shared) * int64(os.Getpagesize())
 }
