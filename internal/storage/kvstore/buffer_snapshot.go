@@ -15,15 +15,12 @@ type snapshotContents struct {
 	// state is acquired. Its view is empty if base has everything.
 	state bufferState
 	base  snapshotReader
-	// getRuns sorts at the first scan.
-	getRuns func() []runCursor
 	// referenceCount is guarded by bufferSnapshot.mutex.
 	referenceCount int
 }
 
 func newSnapshotContents(state bufferState, base snapshotReader) *snapshotContents {
-	getRuns := sync.OnceValue(func() []runCursor { return state.listRuns(span{upper: []byte{0xff}}) })
-	return &snapshotContents{state: state, base: base, getRuns: getRuns, referenceCount: 1}
+	return &snapshotContents{state: state, base: base, referenceCount: 1}
 }
 
 // releaseReference requires bufferSnapshot.mutex.
@@ -78,7 +75,7 @@ func (s *bufferSnapshot) get(key []byte, visit func(value []byte) error) error {
 func (s *bufferSnapshot) scan(keys span, order direction, visit func(key, value []byte) error) error {
 	return s.useContents(func(contents *snapshotContents) error {
 		base := contents.state.maskBase(contents.base)
-		return scanRuns(contents.getRuns(), base, func() bool { return true }, keys, order, visit)
+		return scanRuns(contents.state.listRuns(keys), base, func() bool { return true }, keys, order, visit)
 	})
 }
 

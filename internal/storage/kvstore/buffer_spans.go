@@ -2,6 +2,7 @@ package kvstore
 
 import (
 	"bytes"
+	"math"
 	"slices"
 )
 
@@ -32,20 +33,19 @@ func (s span) overlapsSpan(other span) bool {
 	return bytes.Compare(s.lower, other.upper) < 0 && bytes.Compare(other.lower, s.upper) < 0
 }
 
-// removeHidden returns a run of the generation at generationIndex, without the records in keys that spans hide.
-func (s bufferState) removeHidden(generationIndex int, records run, keys span) run {
-	own := s.states[generationIndex].deleted
-	var newer deletedSpans
-	if generationIndex > 0 {
-		newer = s.states[0].deleted
+// listHidingSpans returns the spans that may hide records in keys, of the generation at generationIndex.
+func (s bufferState) listHidingSpans(generationIndex int, keys span) (hiding deletedSpans) {
+	for i, state := range s.states[:generationIndex+1] {
+		for _, deleted := range state.deleted {
+			if i < generationIndex {
+				deleted.last = math.MaxUint32
+			}
+			if deleted.keys.overlapsSpan(keys) {
+				hiding = append(hiding, deleted)
+			}
+		}
 	}
-	if !own.overlapsSpan(keys) && !newer.overlapsSpan(keys) {
-		return records
-	}
-	return slices.DeleteFunc(slices.Clone(records), func(r record) bool {
-		key := s.view[generationIndex].arena.getKey(r)
-		return own.isHidden(key, r) || newer.isHidden(key, 0)
-	})
+	return hiding
 }
 
 // maskBase returns base without the state's deleted spans.

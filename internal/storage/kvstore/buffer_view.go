@@ -83,16 +83,18 @@ func (s bufferState) get(base pointReader, key []byte, visit func(value []byte) 
 	}
 }
 
-// listRuns returns runs with every key of the state that is in keys. An earlier run overrides a later one.
+// listRuns returns runs with every key of the state that is in keys. An earlier run overrides a later one. All states
+// share the runs, so they may also have later and hidden records, which runCursor.findVisible skips.
 func (s bufferState) listRuns(keys span) (runs []runCursor) {
 	for i, current := range s.view.listGenerations() {
+		hiding := s.listHidingSpans(i, keys)
 		for part := range sectionCount {
 			if !part.overlapsSpan(keys) {
 				continue
 			}
 			order := current.getOrder(s.states[i], part, keys)
 			for _, sorted := range slices.Backward(order) {
-				runs = append(runs, runCursor{&current.arena, s.removeHidden(i, sorted.records, keys)})
+				runs = append(runs, runCursor{current, sorted.records, s.states[i].last, hiding})
 			}
 		}
 	}
@@ -107,8 +109,8 @@ func scanRuns(
 ) error {
 	merge := runMerge{order: order, maxStepCount: keys.maxStepCount}
 	for _, cursor := range runs {
-		if records := cursor.selectSpan(cursor.records, keys); len(records) > 0 {
-			merge.cursors = append(merge.cursors, runCursor{cursor.arena, records})
+		if cursor.records = cursor.source.arena.selectSpan(cursor.records, keys); len(cursor.records) > 0 {
+			merge.cursors = append(merge.cursors, cursor)
 		}
 	}
 	var hasBegun bool
@@ -128,15 +130,29 @@ func scanRuns(
 
 // runCursor is the records of a run that a scan has yet to visit.
 type runCursor struct {
-	*arena
+	source  *generation
 	records run
+	// last is the highest record of the scan's state.
+	last   record
+	hiding deletedSpans
+}
+
+// findVisible returns the record that the scan's state has for key, of which the run has r, or 0.
+func (c *runCursor) findVisible(key []byte, r record) record {
+	if r > c.last {
+		r = c.source.index.findRecord(&c.source.arena, hashKey(key), key, c.last)
+	}
+	if c.hiding.isHidden(key, r) {
+		return 0
+	}
+	return r
 }
 
 // runMerge iterates over runs, of which an earlier one overrides a later one.
 type runMerge struct {
 	order   direction
 	cursors []runCursor
-	// deleteCount is the number of deletes that the scan has passed. maxStepCount, if positive, bounds it.
+	// deleteCount is the number of deleted and invisible keys that the scan has passed. maxStepCount, if positive, bounds it.
 	deleteCount, maxStepCount int
 }
 
@@ -144,12 +160,16 @@ type runMerge struct {
 // record overrides it. A nil baseKey visits all remaining records.
 func (m *runMerge) visitThrough(baseKey, baseValue []byte, visit func(key, value []byte) error) error {
 	for {
-		key, value, isDelete := baseKey, baseValue, false
-		for _, cursor := range slices.Backward(m.cursors) {
-			if next := m.getNext(cursor); key == nil || !m.order.isBefore(key, cursor.getKey(next)) {
-				key = cursor.getKey(next)
-				value, isDelete = cursor.getValue(next)
+		key := baseKey
+		for i := range m.cursors {
+			if next := m.getNextKey(&m.cursors[i]); key == nil || m.order.isBefore(next, key) {
+				key = next
 			}
+		}
+		isBaseKey := bytes.Equal(key, baseKey)
+		value, isDelete, isFound := m.takeKey(key)
+		if !isFound {
+			value, isDelete = baseValue, !isBaseKey
 		}
 		if isDelete {
 			m.deleteCount++
@@ -161,8 +181,7 @@ func (m *runMerge) visitThrough(baseKey, baseValue []byte, visit func(key, value
 				return err
 			}
 		}
-		m.skipKey(key)
-		if bytes.Equal(key, baseKey) {
+		if isBaseKey {
 			return nil
 		}
 	}
@@ -175,23 +194,40 @@ func (d direction) isBefore(first, second []byte) bool {
 	return bytes.Compare(first, second) < 0
 }
 
-func (m *runMerge) getNext(cursor runCursor) record {
+func (m *runMerge) getNext(cursor *runCursor) record {
 	if m.order == descending {
 		return cursor.records[len(cursor.records)-1]
 	}
 	return cursor.records[0]
 }
 
-// skipKey advances the cursors that are at key, and removes the exhausted ones.
-func (m *runMerge) skipKey(key []byte) {
-	for i, cursor := range m.cursors {
-		switch {
-		case !bytes.Equal(cursor.getKey(m.getNext(cursor)), key):
-		case m.order == descending:
-			m.cursors[i].records = cursor.records[:len(cursor.records)-1]
-		default:
-			m.cursors[i].records = cursor.records[1:]
+func (m *runMerge) getNextKey(cursor *runCursor) []byte {
+	return cursor.source.arena.getKey(m.getNext(cursor))
+}
+
+// takeKey returns the first visible record of key. It advances the cursors that are at key, and removes the exhausted ones.
+func (m *runMerge) takeKey(key []byte) (value []byte, isDelete, isFound bool) {
+	hasExhausted := false
+	for i := range m.cursors {
+		cursor := &m.cursors[i]
+		if !bytes.Equal(m.getNextKey(cursor), key) {
+			continue
 		}
+		if !isFound {
+			if visible := cursor.findVisible(key, m.getNext(cursor)); visible != 0 {
+				value, isDelete = cursor.source.arena.getValue(visible)
+				isFound = true
+			}
+		}
+		if m.order == descending {
+			cursor.records = cursor.records[:len(cursor.records)-1]
+		} else {
+			cursor.records = cursor.records[1:]
+		}
+		hasExhausted = hasExhausted || len(cursor.records) == 0
 	}
-	m.cursors = slices.DeleteFunc(m.cursors, func(cursor runCursor) bool { return len(cursor.records) == 0 })
+	if hasExhausted {
+		m.cursors = slices.DeleteFunc(m.cursors, func(cursor runCursor) bool { return len(cursor.records) == 0 })
+	}
+	return value, isDelete, isFound
 }

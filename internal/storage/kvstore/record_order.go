@@ -15,8 +15,6 @@ import (
 const (
 	runGrowthFactor   = 3
 	maxRunRecordCount = 128 << 10
-	// A scan's state is seldom more than earlierOrderCount batches older than that of a concurrent one.
-	earlierOrderCount = 32
 )
 
 // sortedRange is the run of the records of a section from the end of the previous sortedRange up to endOffset.
@@ -68,29 +66,21 @@ type orderCache struct {
 	order sectionOrder
 	// sealedCount is 0 or the end of a run. Only mergeRuns replaces the runs up to there.
 	sealedCount int
-	// earlier holds the last values of order, the oldest first. A scan whose state ends within the last run of order would
-	// otherwise sort that whole run again, which takes up to 30 ms.
-	earlier []sectionOrder
 }
 
-// extendCached requires mutex.
-func (c *orderCache) extendCached(source *arena, records []record, keptCount int) {
-	if c.order.getRecordCount() < len(records) {
-		c.earlier = append(slices.Delete(c.earlier, 0, max(len(c.earlier)+1-earlierOrderCount, 0)), c.order)
-		c.order = c.order.extendOrder(source, records, keptCount)
-	}
-}
-
-// getOrder returns an order of records, which are the first records of the section.
+// getOrder returns an order that covers records, which are the first records of the section. Its last run may cover later
+// ones too, so that no state needs a run of its own.
 func (c *orderCache) getOrder(source *arena, records []record) sectionOrder {
 	c.mutex.Lock()
-	c.extendCached(source, records, c.sealedCount)
-	order := c.order
-	for i := len(c.earlier) - 1; i >= 0 && order.getRecordCount() > len(records); i-- {
-		order = c.earlier[i]
+	defer c.mutex.Unlock()
+	if c.order.getRecordCount() < len(records) {
+		c.order = c.order.extendOrder(source, records, c.sealedCount)
 	}
-	c.mutex.Unlock()
-	return order.truncateOrder(len(records)).extendOrder(source, records, len(records))
+	order := c.order.truncateOrder(len(records))
+	if order.getRecordCount() < len(records) {
+		order = c.order[:len(order)+1]
+	}
+	return order
 }
 
 // mergeRuns sorts the records since its last call into one run, and holds no lock during the longer sorts. getRecords
@@ -99,7 +89,7 @@ func (c *orderCache) mergeRuns(source *arena, getRecords func() []record) {
 	c.mutex.Lock()
 	records := getRecords()
 	sealed := c.order.truncateOrder(c.sealedCount)
-	c.extendCached(source, records, len(records))
+	c.order = c.order.extendOrder(source, records, len(records))
 	c.sealedCount = len(records)
 	replacedCount := len(c.order)
 	c.mutex.Unlock()

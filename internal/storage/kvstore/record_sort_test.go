@@ -135,7 +135,7 @@ func TestScansDuringMergesSeeEveryCommittedKey(t *testing.T) {
 	}
 }
 
-func TestScanOfARecentStateReusesItsRuns(t *testing.T) {
+func TestScanOfAnEarlierStateSharesTheLatestRuns(t *testing.T) {
 	tested := newGeneration(nil, nil)
 	defer tested.releaseReference()
 	addKeys := func(firstNumber int) bufferState {
@@ -146,8 +146,9 @@ func TestScanOfARecentStateReusesItsRuns(t *testing.T) {
 		return (&bufferView{tested}).getState()
 	}
 	keys, earlier := newTableSpan(prefixRow, 1), addKeys(0)
-	expected := earlier.listRuns(keys)
-	require.Len(t, addKeys(1000).listRuns(keys), 1, "expected one run of both batches")
+	require.Len(t, earlier.listRuns(keys), 1)
+	expected := addKeys(1000).listRuns(keys)
+	require.Len(t, expected, 1, "expected one run of both batches")
 	require.Same(t, &expected[0].records[0], &earlier.listRuns(keys)[0].records[0])
 }
 
