@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tervola/quorate/internal/base/descriptors"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
@@ -83,7 +84,7 @@ func (d *Disk) Scrub() (repairedCount int, err error) {
 
 func (r *recordFiles) isIntact() bool {
 	for index, file := range r.files {
-		contents, err := os.ReadFile(file.Name())
+		contents, err := descriptors.RetryOpen(func() ([]byte, error) { return os.ReadFile(file.Name()) })
 		if err != nil || len(contents) < r.sizes[index] {
 			return false
 		}

@@ -43,14 +43,19 @@ func (s *Store) newTransferTask() diskio.Task {
 
 // CreateCheckpoint implements storage.Checkpointer.
 func (s *Store) CreateCheckpoint(id uint64) (storage.Checkpoint, error) {
+	applied := s.GetApplied()
+	if err := s.Flush(); err != nil {
+		return nil, fmt.Errorf("create checkpoint: %w", err)
+	}
+	return s.linkCheckpoint(id, applied)
+}
+
+// linkCheckpoint makes a checkpoint of the files, which must have flushed applied.
+func (s *Store) linkCheckpoint(id uint64, applied api.Position) (storage.Checkpoint, error) {
 	files := diskio.PacedReadFS{FS: s.root.fs, Task: s.newTransferTask()}
 	result := &checkpoint{fs: files, directory: s.root.getPath(checkpointsName, strconv.FormatUint(id, 16))}
 	result.manifest.ID = id
-	applied := s.GetApplied()
-	err := s.Flush()
-	if err == nil {
-		err = s.useDatabase(func() error { return s.database.writeCheckpoint(result.directory) })
-	}
+	err := s.useDatabase(func() error { return s.database.writeCheckpoint(result.directory) })
 	if err == nil {
 		err = result.listFiles()
 	}

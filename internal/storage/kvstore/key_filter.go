@@ -16,8 +16,15 @@ type keyFilter struct {
 	keyCount atomic.Int64
 }
 
+// newKeyFilter returns a smaller filter if the system has no room for byteCount. That only has more false positives.
 func newKeyFilter(byteCount int) *keyFilter {
 	words, memory := mapHugeTable[atomic.Uint64](byteCount/8 + 1)
+	for ; words == nil && byteCount > pageBytes; byteCount /= 2 {
+		words, memory = mapHugeTable[atomic.Uint64](byteCount/16 + 1)
+	}
+	if words == nil {
+		words, memory = mapTable[atomic.Uint64](byteCount/8 + 1)
+	}
 	created := &keyFilter{words: words}
 	runtime.AddCleanup(created, unmapMemory, memory)
 	return created

@@ -2,6 +2,8 @@ package kvstore
 
 import (
 	"fmt"
+	"runtime"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,11 +18,25 @@ const (
 	cacheLineBytes = 64
 )
 
-// mapMemory returns size zero bytes, which become resident on first use. The caller passes them to unmapMemory.
+// mapTimeout is how long memory that the store cannot do without may stay unavailable.
+const mapTimeout = 30 * time.Second
+
+// tryMapMemory returns size zero bytes, which become resident on first use. The caller passes them to unmapMemory. It
+// fails at a limit on the address space, on mappings or on overcommitment. Tests replace it.
+var tryMapMemory = func(size int) ([]byte, error) {
+	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+}
+
+// mapMemory repeats tryMapMemory, while flushes and other processes free memory.
 func mapMemory(size int) []byte {
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		panic(fmt.Sprintf("out of memory: map %d bytes for the store: %v", size, err))
+	memory, err := tryMapMemory(size)
+	for remaining := mapTimeout; err != nil; remaining -= retryInterval {
+		if remaining <= 0 {
+			panic(fmt.Sprintf("out of memory: map %d bytes for the store for %v: %v", size, mapTimeout, err))
+		}
+		runtime.GC() // It unmaps the tables that have been replaced.
+		time.Sleep(retryInterval)
+		memory, err = tryMapMemory(size)
 	}
 	return memory
 }
@@ -38,9 +54,13 @@ func mapTable[Element any](count int) (table []Element, memory []byte) {
 }
 
 // mapHugeTable is mapTable for a table of up to many gigabytes, which a background task allocates. With small pages,
-// each random access would also miss the cache in the page tables. See journal/memory-budget.md.
+// each random access would also miss the cache in the page tables. See journal/memory-budget.md. It returns nil if the
+// system has no room.
 func mapHugeTable[Element any](count int) (table []Element, memory []byte) {
-	memory = mapMemory(count * int(unsafe.Sizeof(table[0])))
+	memory, err := tryMapMemory(count * int(unsafe.Sizeof(table[0])))
+	if err != nil {
+		return nil, nil
+	}
 	populateHugePages(memory)
 	writePages(memory)
 	return castTable[Element](memory), memory

@@ -39,8 +39,12 @@ type recordTable struct {
 	usedCount atomic.Int64
 }
 
+// newRecordTable returns nil if the system has no room.
 func newRecordTable(bucketCount int) *recordTable {
 	buckets, memory := mapHugeTable[recordBucket](bucketCount)
+	if buckets == nil {
+		return nil
+	}
 	created := &recordTable{buckets: buckets}
 	runtime.AddCleanup(created, unmapMemory, memory)
 	return created

@@ -121,8 +121,8 @@ func (c *ringCache) setValue(hash uint64, key, value []byte, isCurrent func() bo
 	if isCurrent != nil && !isCurrent() {
 		return
 	}
-	if s.memory == nil {
-		s.mapShard()
+	if s.memory == nil && s.mapShard() != nil {
+		return
 	}
 	// A counter changes in every drain. Its copies would evict all other rows, so a small entry is replaced in place.
 	size, stored := getEntrySize(len(key), len(value)), []byte(nil)
@@ -151,12 +151,15 @@ func (s *ringShard) appendEntry(hash, size uint64) []byte {
 	return s.ring[offset:]
 }
 
-func (s *ringShard) mapShard() {
-	s.memory = mapMemory(s.byteCount)
+func (s *ringShard) mapShard() (err error) {
+	if s.memory, err = tryMapMemory(s.byteCount); err != nil {
+		return err
+	}
 	s.buckets = castTable[ringBucket](s.memory[:s.indexBytes])
 	s.ring = s.memory[s.indexBytes:]
 	s.end = uint64(len(s.ring))
 	s.prefetchedBuckets.Store(new(s.buckets))
+	return nil
 }
 
 func (c *ringCache) deleteKey(hash uint64) {

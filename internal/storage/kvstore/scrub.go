@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
@@ -20,8 +21,12 @@ const scrubCursorIntervalBytes = 1 << 30
 // storage.ErrCorrupt for damage. It calls throttle with the size of each read, and returns throttle's first error.
 // It starts where an interrupted scrub ended, so restarts that are more frequent than passes leave no file unread.
 func (s *Store) Scrub(throttle func(byteCount int) error) error {
-	scrubbed := s.getDatabase()
-	names, err := s.listLiveFiles()
+	scrubbed, applied := s.getDatabase(), s.GetApplied()
+	// Only a failed read of the files can prove damage, so a failed write stays clear of classifyOpenError.
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	names, err := s.listLiveFiles(applied)
 	if err == nil {
 		err = s.useDatabase(s.checkManifestMarker)
 	}
@@ -85,8 +90,8 @@ func (s *Store) getDatabase() database {
 
 // listLiveFiles makes a checkpoint, which reads the manifest and omits the files that are still being written.
 // It does not keep it, since its links would pin the space of compacted files for the whole scrub.
-func (s *Store) listLiveFiles() (names []string, err error) {
-	live, err := s.CreateCheckpoint(rand.Uint64())
+func (s *Store) listLiveFiles(applied api.Position) (names []string, err error) {
+	live, err := s.linkCheckpoint(rand.Uint64(), applied)
 	if err != nil {
 		return nil, err
 	}

@@ -49,7 +49,8 @@ func TestInterruptedScrubsReachTheLastFile(t *testing.T) {
 	for range 4 {
 		require.NoError(t, errors.Join(applyRows(f.Store, 20, testValueBytes), f.Flush()))
 	}
-	names, err := f.listLiveFiles()
+	require.NoError(t, f.Flush())
+	names, err := f.listLiveFiles(f.GetApplied())
 	require.NoError(t, err)
 	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != getValueExtension() })
 	damaged, err := f.fs.OpenReadWrite(f.root.getPath(dataName, names[len(names)-1]), vfs.WriteCategoryUnspecified)

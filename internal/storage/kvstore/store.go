@@ -80,7 +80,7 @@ var _ storage.Store = (*Store)(nil)
 // While the disk is full, reads continue, and Apply blocks once the write buffer is full.
 func Open(directory string, options Options) (*Store, error) {
 	options.setDefaults()
-	options.FS = diskio.RereadFS{FS: options.FS}
+	options.FS = diskio.RereadFS{FS: diskio.ReopenFS{FS: options.FS}}
 	diskHealth, retention := new(health), newRetentionPolicy(options.RequestIDRetention, options.RequestIDMemoryBytes)
 	retention.maxFilterBytes = options.MaxRequestFilterBytes
 	return openStore(options.FS, directory, &Store{

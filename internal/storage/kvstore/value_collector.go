@@ -171,9 +171,11 @@ func (c *valueCollector) collectPeriodically(ctx context.Context) {
 		case err == nil || ctx.Err() != nil:
 		case errors.Is(err, storage.ErrDiskFull):
 			w.spaceWarnings.Do(func() { w.logger.Warn("a rewrite of the value log ran out of disk space", "error", err) })
-		default:
+		case isStoreFailure(err):
 			w.health.setFailure(err)
 			return
+		default:
+			w.spaceWarnings.Do(func() { w.logger.Warn("a rewrite of the value log failed, and will start again", "error", err) })
 		}
 	}
 }

@@ -42,7 +42,7 @@ type Options struct {
 	Directory string
 	// MinEnd is an end that the log is known to have reached durably. Open fails with storage.ErrCorrupt below it.
 	MinEnd uint64
-	// MaxOpenFiles files stay open once they have been read. A read of any other opens and closes it.
+	// MaxOpenFiles bounds the descriptors of all reads together. Most are for files that stay open once they have been read.
 	MaxOpenFiles int
 	// ScanMemory, which may be empty, holds the blocks of scans until Close. A scan needs a page for each sorted run.
 	ScanMemory []byte
@@ -59,6 +59,7 @@ type Log struct {
 	files        atomic.Pointer[[]*file]
 	mutex        sync.Mutex
 	openCount    atomic.Int64
+	descriptors  descriptorShares
 	getScanCache func() *scanCache
 	// indexBytes is the size of the entries in memory.
 	indexBytes atomic.Int64
@@ -71,6 +72,7 @@ func Open(options Options) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{options: options, getScanCache: sync.OnceValue(func() *scanCache { return newScanCache(options.ScanMemory) })}
+	l.descriptors = divideDescriptors(options.MaxOpenFiles)
 	files, leftovers := selectFiles(names)
 	l.files.Store(&files)
 	end := uint64(FirstID)

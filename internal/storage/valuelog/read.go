@@ -15,7 +15,7 @@ import (
 const (
 	maxBatchCount = 64
 	maxBatchBytes = maxBatchCount * pageBytes
-	// maxUnkeptCount bounds the descriptors that a reader holds beyond Options.MaxOpenFiles.
+	// maxUnkeptCount bounds the descriptors that a reader holds for files that do not stay open.
 	maxUnkeptCount = 4
 )
 
@@ -44,49 +44,6 @@ func (l *Log) acquireFile(id uint64) *file {
 	}
 }
 
-// openFile returns a handle, which the caller closes unless the file keeps it.
-func (l *Log) openFile(f *file) (handle vfs.File, isKept bool, err error) {
-	if kept := f.handle.Load(); kept != nil {
-		return *kept, true, nil
-	}
-	opened, err := l.options.FS.Open(l.getPath(f.formatName()), vfs.RandomReadsOption)
-	if err != nil {
-		return nil, false, err
-	}
-	if isKept = l.openCount.Add(1) <= int64(l.options.MaxOpenFiles) && f.handle.CompareAndSwap(nil, &opened); !isKept {
-		l.openCount.Add(-1)
-	}
-	return opened, isKept, nil
-}
-
-// fileReader reads an acquired file, which it opens if necessary.
-type fileReader struct {
-	log  *Log
-	file *file
-}
-
-func (r fileReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	handle, isKept, err := r.log.openFile(r.file)
-	if err != nil {
-		return 0, err
-	}
-	count, err := handle.ReadAt(buffer, offset)
-	if !isKept {
-		err = errors.Join(err, handle.Close())
-	}
-	return count, err
-}
-
-func (l *Log) closeFile(f *file) error {
-	l.releaseIndex(f.index.Swap(nil))
-	kept := f.handle.Swap(nil)
-	if kept == nil {
-		return nil
-	}
-	l.openCount.Add(-1)
-	return (*kept).Close()
-}
-
 // Lookup selects the record that has both ID and Key.
 type Lookup struct {
 	ID  uint64
@@ -110,6 +67,8 @@ type readBatch struct {
 	// acquired and unkept are released after the reads.
 	acquired []*file
 	unkept   []vfs.File
+	// descriptorCount are held of descriptorShares.blockReads. That is len(unkept), or one more.
+	descriptorCount int
 }
 
 // batchRecord is a lookup whose record is in the block at blockOffset if it exists. For -1, it has cachedValue.
@@ -147,13 +106,13 @@ func (l *Log) readRecords(cache *scanCache, lookups []Lookup, visit func(offset 
 	for next := 0; next < len(lookups) && err == nil; {
 		batch.records, batch.blocks, batch.reads = batch.records[:0], batch.blocks[:0], batch.reads[:0]
 		batch.byteCount, batch.cachedValues = 0, batch.cachedValues[:0]
-		for ; next < len(lookups) && !batch.isFull() && err == nil; next++ {
+		for ; next < len(lookups) && !batch.isFull() && err == nil && l.reserveDescriptor(batch); next++ {
 			err = l.planRead(batch, next, lookups[next])
 		}
 		if err == nil {
 			batch.readBlocks()
 		}
-		if err = errors.Join(err, batch.releaseFiles()); err == nil {
+		if err = errors.Join(err, l.releaseFiles(batch)); err == nil {
 			err = batch.visitRecords(lookups, visit)
 		}
 		batch.releaseLargeMemory()
@@ -179,11 +138,9 @@ func (l *Log) planRead(batch *readBatch, offset int, lookup Lookup) error {
 	}
 	blockOffset := slices.Index(batch.blocks, batchBlock{source, location})
 	if blockOffset < 0 {
-		handle, isKept, err := l.openFile(source)
+		handle, err := l.openForBatch(batch, source)
 		if err != nil {
 			return err
-		} else if !isKept {
-			batch.unkept = append(batch.unkept, handle)
 		}
 		blockOffset = len(batch.blocks)
 		batch.blocks = append(batch.blocks, batchBlock{source, location})
@@ -195,7 +152,7 @@ func (l *Log) planRead(batch *readBatch, offset int, lookup Lookup) error {
 }
 
 func (b *readBatch) isFull() bool {
-	return len(b.reads) >= maxBatchCount || b.byteCount+len(b.cachedValues) >= maxBatchBytes || len(b.unkept) >= maxUnkeptCount
+	return len(b.reads) >= maxBatchCount || b.byteCount+len(b.cachedValues) >= maxBatchBytes
 }
 
 // readBlocks leaves each of reads with an error, or with the result of verifyBlock as its buffer.
@@ -231,14 +188,17 @@ func (b *readBatch) releaseLargeMemory() {
 	}
 }
 
-func (b *readBatch) releaseFiles() (err error) {
+func (l *Log) releaseFiles(b *readBatch) (err error) {
 	for _, handle := range b.unkept {
 		err = errors.Join(err, handle.Close())
 	}
 	for _, source := range b.acquired {
 		source.useMutex.RUnlock()
 	}
-	b.acquired, b.unkept = b.acquired[:0], b.unkept[:0]
+	if b.descriptorCount > 0 {
+		l.descriptors.blockReads.Release(int64(b.descriptorCount))
+	}
+	b.acquired, b.unkept, b.descriptorCount = b.acquired[:0], b.unkept[:0], 0
 	return err
 }
 

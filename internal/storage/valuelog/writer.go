@@ -13,6 +13,10 @@ import (
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
+// ErrNaming reports that a finished file may or may not have its name. The next Open may find it, so no other file may be
+// written for its range. It says nothing about the stored data.
+var ErrNaming = errors.New("cannot name the file")
+
 // fileWriter writes one file under a temporary name, and gives it its own once it is durable. So after a crash every
 // file with a valid name is complete.
 type fileWriter struct {
@@ -103,8 +107,7 @@ func (w *fileWriter) finishFile(end uint64) error {
 		err = diskio.SyncDirectory(fs, w.log.options.Directory)
 	}
 	if err != nil {
-		// The next Open may find the file, so no other may be written for its range.
-		return fmt.Errorf("name the file %s: %s", w.info.formatName(), err.Error())
+		return fmt.Errorf("%w %s: %s", ErrNaming, w.info.formatName(), err.Error())
 	}
 	finished := &file{fileInfo: w.info}
 	w.log.setIndex(finished, w.index)
