@@ -71,7 +71,7 @@ func (w *waitTracker) advance() {
 
 // reportOwnWait sends every change at once, the end of the wait included, and repeats a wait that continues.
 func (w *waitTracker) reportOwnWait() {
-	own := w.check.findAwaited() | w.controller.getAwaited()
+	own := w.check.findAwaited(w.own) | w.controller.getAwaited()
 	if own == 0 {
 		w.since = 0
 	} else if w.since == 0 {
@@ -103,16 +103,21 @@ func (w *waitTracker) receiveWaitReport(from api.NodeID, m *message) {
 	}
 }
 
-// findAwaited returns the silent voters that keep this process from voting.
-func (c *diskCheck) findAwaited() api.NodeSet {
+// findAwaited returns the silent voters that keep this process from voting. Those of reported stay awaited while
+// further peers are silent, so that a pause of one does not withdraw the report.
+func (c *diskCheck) findAwaited(reported api.NodeSet) api.NodeSet {
 	if c.isVerified || (c.phase != phaseChecking && c.phase != phaseAnnouncing) {
 		return 0
 	}
 	responsive := c.answers.selectNodes(c.isResponsive)
-	if !c.hasMajorityWith(responsive) || c.isDecisive(responsive|c.waived) {
+	silent := c.getPossibleVoters() &^ responsive &^ c.waived
+	switch {
+	case c.isDecisive(responsive | c.waived):
 		return 0
+	case !c.hasMajorityWith(responsive):
+		return silent & reported
 	}
-	return c.getPossibleVoters() &^ responsive &^ c.waived
+	return silent
 }
 
 // convertDeclaration turns a DeclareLost of an awaited member into a BarMember, and sets Command.SetsIsBarred.

@@ -1,7 +1,10 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -26,6 +29,49 @@ type cleanStop struct {
 	voters            api.NodeSet
 }
 
+// recorderSearch asks the voters at the end of a process which of them runs. A member regularly hears only the leader
+// and the controller, so the peer that it has heard last may have failed since.
+type recorderSearch struct {
+	*localNode
+	network *network
+
+	startedAt host.Time
+	// done is nil unless the search is in progress.
+	done func()
+	// respondent holds the first voter that has answered, or no node.
+	respondent api.NodeSet
+}
+
+// FindRecorder prepares RecordCleanStop. It calls done, inside the machine, once a voter has answered or the links have
+// timed out.
+func (n *Node) FindRecorder(done func()) {
+	n.now = n.host.Now()
+	if n.phase != phaseRunning || n.view.State == nil || n.latest.State.GetVoters().Without(n.self) == 0 {
+		done()
+		return
+	}
+	n.recorders.startedAt, n.recorders.done = n.now, done
+	n.network.sendToPeers(n.latest.State.GetVoters(), message{kind: kindPing, value: uint64(n.now)})
+}
+
+func (s *recorderSearch) receivePong(from api.NodeID, sentAt host.Time) {
+	if s.done != nil && s.respondent == 0 && sentAt == s.startedAt {
+		s.respondent = api.NodeSet(0).With(from)
+	}
+}
+
+func (s *recorderSearch) advance() {
+	if done := s.done; done != nil && (s.respondent != 0 || s.isDue(s.startedAt+s.options.getLinkTimeout())) {
+		s.done = nil
+		done()
+	}
+}
+
+// selectRecorder returns the one peer in voters that is the likeliest to be running at the next start, or no node.
+func (s *recorderSearch) selectRecorder(voters api.NodeSet) api.NodeSet {
+	return cmp.Or(s.respondent&voters, s.network.selectLastHeard(voters))
+}
+
 // RecordCleanStop writes the last stamp, if this process has made up for any rollback. It blocks. Call it after every
 // machine of the process and their blocking work have ended, and after passing on the engine's last LogReport.
 func (n *Node) RecordCleanStop() error {
@@ -40,8 +86,7 @@ func (n *Node) RecordCleanStop() error {
 	}
 	last := n.stamps.buildRecord(contents.raft.sequence)
 	last.stamps[n.self] = metadata.Stamp{Run: n.run, Counter: contents.stamp.stamps[n.self].Counter + 1}
-	// The peer that was heard last is the likeliest to be running at the next start.
-	last.recorder = n.network.selectLastHeard(contents.replicated.State.GetVoters())
+	last.recorder = n.recorders.selectRecorder(contents.replicated.State.GetVoters())
 	last.crashRecoveryEpoch = n.check.getCrashRecoveryEpoch()
 	return n.config.Disk.Save(RecordStamp, n.encodeFormat(last.encode()))
 }

@@ -49,7 +49,8 @@ type controllerTerm struct {
 	version                  uint64
 	failoverAt, membershipAt host.Time
 	// awaited holds the nodes for which the failover is waiting although it has a majority.
-	awaited api.NodeSet
+	awaited  api.NodeSet
+	addition additionWait
 	// transferAt is the earliest time at which the witness is made the controller.
 	transferAt host.Time
 }
@@ -58,12 +59,15 @@ func (c *controller) beginTerm() {
 	c.controllerTerm = controllerTerm{transferAt: c.now + witnessTransferDelay}
 }
 
-// getAwaited returns no node unless this one is the controller of a failover.
+// getAwaited returns no node unless this one is the controller of a failover or of an addition.
 func (c *controller) getAwaited() api.NodeSet {
-	if c.group.isController() && c.latest.State.Leader == api.NoNode {
+	switch {
+	case !c.group.isController():
+		return 0
+	case c.latest.State.Leader == api.NoNode:
 		return c.awaited
 	}
-	return 0
+	return c.addition.awaited
 }
 
 func (c *controller) sendMemberStatus(status message) {
@@ -108,6 +112,7 @@ func (c *controller) advance(leaderHeardAt host.Time) {
 	} else if !c.skipEpochsIfNeeded(state, leaderHeardAt != 0) {
 		c.finishFailover(state)
 	}
+	c.confirmAddition(state)
 	for i := range state.Members {
 		if member := &state.Members[i]; !member.CaughtUp || member.Leaving {
 			c.advanceMembership(state, member)

@@ -95,6 +95,7 @@ func (n *Node) dispatchMessage(from, relay api.NodeID, m *message) {
 		n.network.sendDirect(from, message{kind: kindPong, value: m.value})
 	case kindPong:
 		n.candidacy.receivePong(from, host.Time(m.value))
+		n.recorders.receivePong(from, host.Time(m.value))
 	case kindVersionQuery:
 		if n.view.State != nil {
 			n.network.sendDirect(from, message{kind: kindVersionReply, value: n.view.State.Version})

@@ -346,11 +346,17 @@ func (g *raftGroup) isRepetition(p *metadata.Proposal, encoded []byte) bool {
 }
 
 // hasControlLog reports whether member has acknowledged the applied entries, except at most maxLag of them.
-func (g *raftGroup) hasControlLog(member *metadata.Member, maxLag uint64) (result bool) {
+func (g *raftGroup) hasControlLog(member *metadata.Member, maxLag uint64) bool {
+	index := g.getMatchIndex(member)
+	return index > 0 && index+maxLag >= g.log.appliedIndex
+}
+
+// getMatchIndex returns the last index that member has acknowledged to this controller in its term, or 0.
+func (g *raftGroup) getMatchIndex(member *metadata.Member) (index uint64) {
 	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == getRaftID(member.ID, member.Incarnation) {
-			result = progress.Match > 0 && progress.Match+maxLag >= g.log.appliedIndex
+			index = progress.Match
 		}
 	})
-	return result
+	return index
 }

@@ -28,6 +28,8 @@ type Proposal struct {
 	Join          *JoinRequest       `json:",omitempty"`
 	Promote       *MemberIncarnation `json:",omitempty"`
 	Delete        *MemberIncarnation `json:",omitempty"`
+	// ConfirmAddition clears Member.AwaitsVoters.
+	ConfirmAddition *MemberIncarnation `json:",omitempty"`
 	// Holders may accompany Promote.
 	Holders MembershipHolders `json:",omitzero"`
 }
@@ -149,6 +151,8 @@ func (s *State) applyProposal(p *Proposal) error {
 	case p.Promote != nil:
 		s.recordHolders(p.Holders)
 		return s.promoteMember(p.Promote)
+	case p.ConfirmAddition != nil:
+		return s.confirmAddition(p.ConfirmAddition)
 	case p.Delete != nil:
 		return s.deleteMember(p.Delete)
 	}

@@ -147,7 +147,9 @@ func (s *State) addMember(definition *Member) error {
 	s.keepLeaderNames(previous)
 	member.Learner = true
 	member.Joining = true
-	member.Adding = member.Role.IsVotingReplica()
+	if member.Role.IsVotingReplica() {
+		s.beginAddition(member)
+	}
 	return s.CheckRoles()
 }
 
@@ -241,7 +243,7 @@ func (s *State) finishQuorumChange() {
 // CanPromote also holds for a witness that votes: a second promotion is its MarkCaughtUp. Once that entry
 // commits, a majority knows that the first did, so the group again tolerates the loss of the controller.
 func (s *State) CanPromote(member *Member) bool {
-	if member.Role == RoleReadReplica {
+	if member.Role == RoleReadReplica || member.AwaitsVoters {
 		return false
 	}
 	if !member.Learner {

@@ -55,7 +55,7 @@ func (s *State) beginPromotion(name string) error {
 	}
 	s.MembershipVersion++
 	member.Role = RoleReplica
-	member.Adding = true
+	s.beginAddition(member)
 	member.CaughtUp = false
 	return nil
 }

@@ -144,6 +144,9 @@ type Member struct {
 	Joining bool `json:",omitempty"`
 	// Adding is true from AddMember until a data node's first MarkCaughtUp. Until then no rule names it.
 	Adding bool `json:",omitempty"`
+	// AwaitsVoters is true until every voter has stored an addition that raises the rollback limit. It needs
+	// api.ClusterVersion6.
+	AwaitsVoters bool `json:",omitempty"`
 	// Leaving is true from RemoveMember until the member is deleted, once no grant or fence needs it.
 	Leaving bool `json:",omitempty"`
 	// Demoting accompanies Leaving if the member becomes State.Demoted.

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/transport"
 )
@@ -69,8 +68,8 @@ func (n *node) locateMembers(members []metadata.Member) []metadata.Member {
 }
 
 // listPeers returns the transport's peers. It omits a member without an address, which the transport then dials only
-// after that member has connected and stated one. The other members keep their replicated addresses for
-// acceptsFormerAddress; transport.Config.DialAddresses overrides them.
+// after that member has connected and stated one. The other members keep their replicated addresses;
+// transport.Config.DialAddresses overrides them.
 func (n *node) listPeers(members []metadata.Member) (peers []transport.Peer) {
 	for i, located := range n.locateMembers(members) {
 		peer := transport.Peer{ID: located.ID, Name: located.Name, Address: located.PeerAddress}
@@ -85,12 +84,6 @@ func (n *node) listPeers(members []metadata.Member) (peers []transport.Peer) {
 		}
 	}
 	return peers
-}
-
-// acceptsFormerAddress is transport.Config.AcceptsFormerAddress. A node of release 0.4.0 states its replicated address
-// wherever it runs, so that address identifies a member's former machine only once no member can run that release.
-func (n *node) acceptsFormerAddress(release api.Release) bool {
-	return !release.Supports(api.ClusterVersion5) && n.discovery.clusterVersion.Load() < api.ClusterVersion5
 }
 
 // locateState returns state with the result of locateMembers. state may be nil.

@@ -117,7 +117,7 @@ func checkArchivedBackups(t *testing.T, directory string, expected archiveConten
 	}
 }
 
-// checkConversion finalizes the upgrade of an archive's data directory, whose rows then move to the value log.
+// checkConversion starts an archive's data directory, which gets cluster version 5, and whose rows then move to the value log.
 func checkConversion(t *testing.T, path string) {
 	directory, expected := extractArchive(t, path)
 	n := configureNodes(t, "a1")[0]
@@ -125,20 +125,11 @@ func checkConversion(t *testing.T, path string) {
 	startNodes(n)
 	n.waitForMetric("quorate_ready", 1)
 	n.user, n.password = "operator", "archived"
-	n.waitForMetric("quorate_store_unconverted_bytes", 2)
-	require.Zero(t, n.getMetric("quorate_store_value_log_bytes"))
-
 	operator := n.connectClient()
-	status, err := operator.GetUpgradeStatus(t.Context())
-	require.NoError(t, err)
-	require.Positive(t, status.Nodes[0].UnconvertedBytes)
-	_, err = operator.FinalizeUpgrade(t.Context())
-	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		status, err := operator.GetUpgradeStatus(t.Context())
-		return err == nil && status.Nodes[0].UnconvertedBytes == 0
+		return err == nil && status.Nodes[0].UnconvertedBytes == 0 && n.getMetric("quorate_store_value_log_bytes") > 0
 	}, testTimeout, pollInterval)
-	require.Positive(t, n.getMetric("quorate_store_value_log_bytes"))
 	stopNodes(n)
 	n.user, n.password = "", ""
 	n.checkArchivedContents(expected, expected.ChangeCount)

@@ -81,9 +81,7 @@ type discovery struct {
 	membership atomic.Pointer[metadata.Membership]
 	isEmpty    atomic.Bool
 	isJoining  atomic.Bool
-	// clusterVersion is that of the latest state, also of the stored one before the disk check has passed.
-	clusterVersion atomic.Int64
-	bootstraps     chan bootstrapRequest
+	bootstraps chan bootstrapRequest
 	// startWait explains the wait of findLaterMembership. It is nil outside that.
 	startWait atomic.Pointer[error]
 	// abandonedID names the cluster that the next round of waitForCluster skips.

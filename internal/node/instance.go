@@ -87,7 +87,6 @@ func (i *instance) run(ctx context.Context) error {
 		if err := control.CheckStoredVersion(api.GetRelease(), info.State); err != nil {
 			return err
 		}
-		n.discovery.clusterVersion.Store(int64(info.State.GetClusterVersion()))
 	}
 	membership, err := i.findCluster(ctx, disk, info)
 	if membership == nil {
@@ -134,11 +133,23 @@ func (i *instance) run(ctx context.Context) error {
 	if i.data != nil {
 		i.data.shutDown()
 	}
-	err = cmp.Or(context.Cause(i.ctx), err)
-	if err == nil {
-		i.closers = append(i.closers, i.machines.Control.RecordCleanStop)
+	if err = cmp.Or(context.Cause(i.ctx), err); err != nil {
+		return err
 	}
-	return err
+	return i.prepareCleanStop()
+}
+
+// prepareCleanStop makes the instance write its last stamp when it closes.
+func (i *instance) prepareCleanStop() error {
+	searchEnded := make(chan struct{})
+	i.controlLoop.Post(func() { i.machines.Control.Node.FindRecorder(func() { close(searchEnded) }) })
+	select {
+	case <-i.ctx.Done():
+		return context.Cause(i.ctx)
+	case <-searchEnded:
+	}
+	i.closers = append(i.closers, i.machines.Control.RecordCleanStop)
+	return nil
 }
 
 // findCluster returns the membership to start with, or nil if it fails or ctx ends.
@@ -228,7 +239,6 @@ func (i *instance) publishView(view metadata.View) {
 	view = i.viewLocator.locateView(i.node, view)
 	if view.LatestState != i.getState() {
 		view.LatestState.RetainScopeTexts()
-		i.node.discovery.clusterVersion.Store(int64(view.LatestState.GetClusterVersion()))
 	}
 	if i.data != nil {
 		i.data.setView(view)

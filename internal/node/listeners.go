@@ -53,7 +53,7 @@ func (n *node) startServers(ctx context.Context) (stop func(), err error) {
 	n.transport = transport.New(transport.Config{
 		Name: n.self.Name, Listener: peerListener, TLS: n.options.TLS.NewConfig(), DialAddresses: n.getDialAddresses(),
 		Receive: n.receiveMessage, FlushReceived: n.flushReceived, HandleCall: n.handleCall, Logger: n.logger,
-		OnRelease: n.releases.recordRelease, AcceptsFormerAddress: n.acceptsFormerAddress, OnProgress: n.dispatchProgress,
+		OnRelease: n.releases.recordRelease, OnProgress: n.dispatchProgress,
 		// A leader with a longer lease than its peers' promises could overlap its successor.
 		Settings: "lease=" + n.options.Control.WithDefaults().Lease.String(),
 	})

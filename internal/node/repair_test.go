@@ -30,6 +30,10 @@ import (
 // orphanCount rows, after the first rowCount, are acknowledged by the leader alone.
 const orphanCount = 4
 
+// fencedLease lets the orphans be written within one lease, and the sweep's parallel clusters keep their leaders, also on
+// a slow machine.
+const fencedLease = 3 * time.Second
+
 const (
 	scrubPasses = `quorate_scrub_passes_total{result="ok"}`
 	repairs     = `quorate_events_total{event="disk_repaired"}`
@@ -82,8 +86,7 @@ func startRouter(seed *testNode) *testNode {
 func createFencedImage(t *testing.T) *fencedImage {
 	nodes := configureNodes(t, fencedNames...)
 	for _, n := range nodes {
-		// The orphans must be written within one lease, also on a slow machine.
-		n.options.Control.Lease = 3 * time.Second
+		n.options.Control.Lease = fencedLease
 		n.options.Control.TrustClocks = true // Otherwise a leader without a majority accepts no write.
 		n.options.Engine.Replication.RetainBytes = 300 << 10
 		n.options.Store.FlushInterval = 200 * time.Millisecond
@@ -131,7 +134,7 @@ func (image *fencedImage) startSurvivors(t *testing.T) *fencedCluster {
 		directories[name] = copyDirectory(t, directory)
 	}
 	for _, n := range configureNodes(t, fencedNames...) {
-		n.options.DataDirectory = directories[n.member.Name]
+		n.options.DataDirectory, n.options.Control.Lease = directories[n.member.Name], fencedLease
 		if n.member.Name == image.holder {
 			n.options.ScrubPause = 200 * time.Millisecond // The other nodes have no damage, and scrub once at their start.
 			c.holder = n

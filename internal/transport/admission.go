@@ -2,8 +2,6 @@ package transport
 
 import (
 	"fmt"
-
-	"github.com/tervola/quorate/internal/api"
 )
 
 // A process that runs from a copy of a member's data directory has that member's ID, name and certificate, and differs
@@ -25,24 +23,23 @@ func (t *Transport) HasPeer(peer Peer) bool {
 }
 
 // admitPeer records peer unless its ID belongs to another node, or checkAddress fails. The caller holds t.mutex.
-func (t *Transport) admitPeer(peer Peer, release api.Release) error {
+func (t *Transport) admitPeer(peer Peer) error {
 	switch known, isKnown := t.peers[peer.ID]; {
 	case !isKnown:
 		t.peers[peer.ID] = peer
 	case known.Name != peer.Name:
 		return fmt.Errorf("node ID %d belongs to %q, not to %.64q", peer.ID, known.Name, peer.Name)
 	}
-	return t.checkAddress(peer, release)
+	return t.checkAddress(peer)
 }
 
 // checkAddress fails if this node knows that the member peer runs at another address. The caller holds t.mutex.
-func (t *Transport) checkAddress(peer Peer, release api.Release) error {
+func (t *Transport) checkAddress(peer Peer) error {
 	known := t.peers[peer.ID]
 	if known.Name != peer.Name || peer.Address == t.getDialAddress(known) {
 		return nil
 	}
-	acceptsFormer := t.config.AcceptsFormerAddress
-	if peer.Address == known.Address && (!known.IsRelocated || (acceptsFormer != nil && acceptsFormer(release))) {
+	if peer.Address == known.Address && !known.IsRelocated {
 		return nil
 	}
 	return fmt.Errorf("node %q has the address %.300q, but node %q knows it at %q: either it runs from a copy of the "+

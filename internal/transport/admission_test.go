@@ -1,21 +1,16 @@
 package transport
 
 import (
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tervola/quorate/internal/api"
 )
 
 func TestFormerAddressOfARelocatedPeerIsRefusedForLinksAndCalls(t *testing.T) {
 	const present = "127.0.0.1:1"
-	var acceptsFormer atomic.Bool
 	a, b := startPair(t, Config{}, Config{
-		DialAddresses:        map[string]string{"a": present},
-		AcceptsFormerAddress: func(api.Release) bool { return acceptsFormer.Load() },
-		HandleCall:           func(string, []byte) ([]byte, error) { return nil, nil },
+		DialAddresses: map[string]string{"a": present},
+		HandleCall:    func(string, []byte) ([]byte, error) { return nil, nil },
 	})
 	relocated := a.peer
 	relocated.IsRelocated = true
@@ -30,10 +25,7 @@ func TestFormerAddressOfARelocatedPeerIsRefusedForLinksAndCalls(t *testing.T) {
 		return err
 	}
 	for _, request := range [][]byte{nil, []byte("call")} {
-		acceptsFormer.Store(false)
 		require.NoError(t, sendHello(present, request))
 		require.ErrorContains(t, sendHello(a.peer.Address, request), "copy")
-		acceptsFormer.Store(true)
-		require.NoError(t, sendHello(a.peer.Address, request))
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -29,7 +28,6 @@ type inboundConnection struct {
 type inboundStream struct {
 	id      string
 	peer    Peer
-	release api.Release
 	channel host.Channel
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -42,7 +40,7 @@ type inboundStream struct {
 
 func newInboundStream(request *hello) *inboundStream {
 	s := &inboundStream{
-		id: rand.Text(), peer: request.From, release: request.Release, channel: request.Channel,
+		id: rand.Text(), peer: request.From, channel: request.Channel,
 		attached: make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -38,9 +38,7 @@ type Config struct {
 	Settings string
 	// DialAddresses overrides the addresses of peers, by name.
 	DialAddresses map[string]string
-	// AcceptsFormerAddress, if set, reports whether a relocated peer of release may state its replicated address.
-	AcceptsFormerAddress func(release api.Release) bool
-	Receive              Receiver
+	Receive       Receiver
 	// FlushReceived, if set, follows one or more calls of Receive, before their goroutine waits for more input.
 	FlushReceived func(channel host.Channel)
 	// OnProgress, if set, is called about every progressInterval while the bytes of one message keep arriving.
@@ -133,7 +131,7 @@ func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 	}
 	t.names.SetAddresses(t.ctx, addresses)
 	for _, stream := range t.inbound {
-		if isOtherCluster || t.admitPeer(stream.peer, stream.release) != nil {
+		if isOtherCluster || t.admitPeer(stream.peer) != nil {
 			stream.cancel()
 		}
 	}

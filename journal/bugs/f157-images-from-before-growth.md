@@ -26,6 +26,24 @@ A node does not answer an unknown member before it has that member's membership.
 
 **Tests.** `TestImagesOfAnEarlierClusterAwaitTheAddedNodes` in `internal/node`, and `TestImagesOfAnEarlierClusterAreRefutedAfterTheyHaveLed` in `internal/control`.
 
-**Still open.** With their old configuration files the images serve until a member reaches them, for the reason given under F2. An earlier member that had missed the growth and kept running also ended their wait, until [F335](f335-outdated-member-ends-the-wait.md).
-Images from during the addition of a fifth data node were not covered either, until [F296](f296-images-from-an-addition.md).
-That is a limit of the fault model, which `TestFaultModelImagesOfAnEarlierClusterLeadUntilAMemberReachesThem` in `internal/control` asserts.
+## Images together with a voter that had missed the growth
+
+An earlier member that had missed the growth ended the images' wait for the configured nodes, until [F335](f335-outdated-member-ends-the-wait.md), and [F296](f296-images-from-an-addition.md) covered images from during an addition.
+But with their old configuration files, two images and one such member of five still formed the former cluster. Release 0.5.0 called that a limit of the fault model. A model-written review pointed out that it can be closed.
+
+A check is safe if its rollback limit is at least the true number of images. So the only thing that a voter must not miss is a rise of that limit, which happens at the fifth and the seventh data node.
+
+| Option | Result |
+|---|---|
+| Every addition waits for every voter | Built first. Three existing tests failed, of which two replace a dead member as the manual advises, by adding before removing. It gains nothing at any other size: two images of a cluster of four are beyond the assumptions, whether or not it has grown |
+| The controller remembers which voters have stored the addition | Built second. A new controller then waited for a dead voter that had stored it long before |
+| **An addition that raises the limit sets `Member.AwaitsVoters`, and the controller clears it with `ConfirmAddition`** | Chosen. It needs cluster version 6 |
+
+A voter may store the entry and never learn that it has committed. Its answer to a disk check then had the old limit, and the images passed; the wait alone did not close the fork. The answer now also has the limit of its unapplied entries.
+
+**Cost.** While a voter is down, a fifth or seventh data node stays `joining`. `status` names the voter, and `declare-lost` ends the wait. No other addition waits, so none does in a cluster of nine.
+
+**Tests.** `TestFifthDataNodeAwaitsEveryVoter` and `TestImagesFromBeforeAnAdditionLearnItsLimitFromAnUnappliedEntry` in `internal/control`.
+
+**The limit.** Images that can start by themselves, with their old configuration files, serve until a member reaches them, for the reason given under F2.
+`TestFaultModelImagesOfAnEarlierClusterLeadUntilAMemberReachesThem` in `internal/control` asserts that.

@@ -270,7 +270,7 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 	warnings = append(warnings, listFloorWarnings(state, leader)...)
 	warnings = append(warnings, listTimeoutWarnings(leader.Scopes)...)
 	if awaited != 0 {
-		warnings = append(warnings, "A disk check or a failover is "+state.GetMembership().DescribeWait(awaited)+".")
+		warnings = append(warnings, "The cluster is "+state.GetMembership().DescribeWait(awaited)+".")
 	}
 	switch irreplaceable := state.FindIrreplaceableNodes(); {
 	case leader.Epoch != 0 || awaited != 0:

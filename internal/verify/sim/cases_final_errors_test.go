@@ -227,7 +227,7 @@ func TestUnreachableFloorGivesAQuickFinalRefusalWithItsCause(t *testing.T) {
 
 func TestErrorsAreNotFinalBeforeTheUpgradeIsFinalized(t *testing.T) {
 	config := newScenarioConfig(threeByThree)
-	config.startsOnPreviousRelease = true
+	config.earlierVersion = api.ClusterVersion4
 	s := startScenario(t, config)
 	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
 	for _, expected := range []api.Code{api.CodeRefused, api.CodeAborted} {

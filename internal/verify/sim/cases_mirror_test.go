@@ -18,7 +18,7 @@ import (
 // newScenarioWithoutMirrors stays at cluster version 4, where only the leader's own gateway knows its receipts.
 func newScenarioWithoutMirrors(t *testing.T, members topology) *scenario {
 	config := newScenarioConfig(members)
-	config.startsOnPreviousRelease = true
+	config.earlierVersion = api.ClusterVersion4
 	return startScenario(t, config)
 }
 

@@ -39,10 +39,10 @@ func TestLeaderRefusesForAllAttemptsOnlyAfterItsLookup(t *testing.T) {
 
 // From cluster version 4 on, the record of a refusal confirms the epoch too.
 func TestDeposedLeaderDeniesNoWriteOfItsSuccessor(t *testing.T) {
-	for name, isPrevious := range map[string]bool{"this version": false, "previous version": true} {
+	for name, version := range map[string]int{"this version": 0, "version 4": api.ClusterVersion4} {
 		t.Run(name, func(t *testing.T) {
 			config := newScenarioConfig(threeByThree)
-			config.startsOnPreviousRelease = isPrevious
+			config.earlierVersion = version
 			startScenario(t, config).checkRefusalOfDeposedLeader()
 		})
 	}

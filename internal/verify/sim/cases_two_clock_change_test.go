@@ -188,7 +188,7 @@ func TestTwoClockLeaseStartsWithClusterVersion5(t *testing.T) {
 		for _, delay := range []time.Duration{0, groupRoundTrip, time.Second} {
 			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
 				config := withLongTrustedLease(newScenarioConfig(threeByThree))
-				config.startsOnPreviousRelease, config.groupDelay = true, groupRoundTrip/2
+				config.earlierVersion, config.groupDelay = api.ClusterVersion4, groupRoundTrip/2
 				s := createScenario(t, config)
 				for _, n := range s.nodes {
 					n.kill()

@@ -72,7 +72,9 @@ func TestUnfencedTableKeepsTheTombstonesOfTheTimeOfTheFence(t *testing.T) {
 	for _, isBeforeUpgrade := range []bool{false, true} {
 		t.Run(fmt.Sprint("isBeforeUpgrade=", isBeforeUpgrade), func(t *testing.T) {
 			config := newScenarioConfig(twoDataNodes)
-			config.startsOnPreviousRelease = isBeforeUpgrade
+			if isBeforeUpgrade {
+				config.earlierVersion = api.ClusterVersion5
+			}
 			s := startScenario(t, config)
 			position, heal := s.holdFenceAfterUnfencedRollback()
 			deletion := newWrite("majority", api.Operation{Kind: api.OpDelete, Table: []byte("bookings"), Key: []byte("other")})

@@ -316,7 +316,9 @@ func TestWriteWhoseOnlyDecisionIsRolledBackIsMerged(t *testing.T) {
 	for _, gateway := range []string{"c1", "a1"} {
 		t.Run(gateway, func(t *testing.T) {
 			config := newScenarioConfig(topology{7, 1, true})
-			config.startsOnPreviousRelease = gateway == "a1" // No mirror then knows the receipt.
+			if gateway == "a1" {
+				config.earlierVersion = api.ClusterVersion4 // No mirror then knows the receipt.
+			}
 			s := startScenario(t, config)
 			s.rollBackOnlyDecision(gateway)
 			s.requireValue("events", "k", "2")

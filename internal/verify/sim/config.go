@@ -89,9 +89,9 @@ type clusterConfig struct {
 	requestIDRetention time.Duration
 	// requestIDMemoryBytes is kvstore.Options.RequestIDMemoryBytes.
 	requestIDMemoryBytes int64
-	// startsOnPreviousRelease makes an upgrade go from api.PreviousRelease to this release, and not from this release
-	// to api.TestRelease. Both run this code, so they differ only by what depends on the release or cluster version.
-	startsOnPreviousRelease bool
+	// earlierVersion, unless 0, makes an upgrade go from that cluster version to the next, and not from this release to
+	// api.TestRelease. Both run this code, so they differ only by what depends on the release or cluster version.
+	earlierVersion int
 	// startsRestored bootstraps only a1, as a restore does. The other nodes start empty.
 	startsRestored bool
 	// readReplicaGroups holds the group of each founding read replica. changesRoles adds roleFaultKinds to the faults.

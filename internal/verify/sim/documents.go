@@ -42,9 +42,9 @@ func decodeValue(stored []byte) string {
 	return string(value)
 }
 
-// drawDocumentShare sets documentProbability. A cluster of the previous release would refuse documents.
+// drawDocumentShare sets documentProbability.
 func (w *workload) drawDocumentShare(seed uint64) {
-	if seed >= firstDocumentSeed && seed%documentSeedInterval == 1 && !w.config.startsOnPreviousRelease {
+	if seed >= firstDocumentSeed && seed%documentSeedInterval == 1 {
 		w.documentProbability = drawElement(w.random, 0.5, 0.95)
 	}
 }

@@ -14,6 +14,9 @@ import (
 // role, and one in largeSeedInterval has up to 30 nodes.
 const firstReadReplicaSeed, largeSeedInterval = 200_000_000, 13
 
+// From firstUpgradedReadReplicaSeed on, the seeds that start on the previous release have read replicas too.
+const firstUpgradedReadReplicaSeed = 1_500_000_000
+
 // readReplicaGroup has no voter at first.
 const readReplicaGroup = "r"
 
@@ -34,7 +37,7 @@ func (c *clusterConfig) drawReadReplicas(seed uint64, random randomSource) {
 		c.topology = drawElement(random, largeTopologies...)
 		count = drawElement(random, 0, maxNodeCount-len(c.topology.listMembers()))
 	}
-	if c.startsOnPreviousRelease {
+	if c.earlierVersion != 0 && seed < firstUpgradedReadReplicaSeed {
 		return
 	}
 	for range count {

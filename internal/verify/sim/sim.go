@@ -15,6 +15,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"time"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // Checker names one property that the oracle checks.
@@ -90,7 +92,9 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	if seed >= firstPacedSeed && seed%pacedSeedInterval == 0 {
 		config.engine.BatchInterval = drawElement(random, 2*time.Millisecond, 20*time.Millisecond)
 	}
-	config.startsOnPreviousRelease = seed >= firstUpgradeSeed && seed%(2*upgradeSeedInterval) == 0
+	if seed >= firstUpgradeSeed && seed%(2*upgradeSeedInterval) == 0 {
+		config.earlierVersion = api.PreviousRelease.MaxClusterVersion
+	}
 	config.startsRestored = seed >= firstRestoredSeed && seed%restoredSeedInterval == 0
 	if seed >= firstReadReplicaSeed {
 		config.drawReadReplicas(seed, random)

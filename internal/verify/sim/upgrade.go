@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -47,17 +48,22 @@ func (n *node) getInstalledRelease() api.Release {
 }
 
 func (c *clusterConfig) getEarlierRelease() api.Release {
-	if c.startsOnPreviousRelease {
-		return api.PreviousRelease
+	if c.earlierVersion != 0 {
+		return newRelease(c.earlierVersion)
 	}
 	return api.GetRelease()
 }
 
 func (c *clusterConfig) getLaterRelease() api.Release {
-	if c.startsOnPreviousRelease {
-		return api.GetRelease()
+	if c.earlierVersion != 0 {
+		return newRelease(c.earlierVersion + 1)
 	}
 	return api.TestRelease
+}
+
+// newRelease returns the release that introduced clusterVersion.
+func newRelease(clusterVersion int) api.Release {
+	return api.Release{Version: fmt.Sprintf("0.%d.0", clusterVersion), MaxClusterVersion: clusterVersion}
 }
 
 func (s *simulation) isFinalized() bool {
