@@ -320,7 +320,7 @@ func (s *State) liftFence(command *LiftFence) error {
 		return errIgnored
 	}
 	loss := s.newListedLoss(fence.Epoch, command.SurvivingIndex, command.LostTables)
-	loss.UnixMicros, loss.Undecided = fence.StartMicros, fence.Undecided
+	loss.UnixMicros, loss.Undecided = fence.StartMicros, fence.Undecided.omitIndexes(command.UnmergedWrites)
 	if len(command.LostTables) > 0 {
 		loss.IsPossible = command.IsPossible
 		s.Losses = append(s.Losses, loss)

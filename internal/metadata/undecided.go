@@ -13,7 +13,7 @@ type UndecidedWrites struct {
 	Count   int
 }
 
-// AddUndecided adds to the Fence.Undecided of FenceEpoch.
+// AddUndecided adds to the Fence.Undecided of FenceEpoch. It commits before the copies of its writes are logged.
 type AddUndecided struct {
 	FenceEpoch uint64
 	UndecidedWrites
@@ -30,6 +30,17 @@ func (u UndecidedWrites) Union(other UndecidedWrites) UndecidedWrites {
 func (u UndecidedWrites) Includes(other UndecidedWrites) bool {
 	union := u.Union(other)
 	return union.Count == u.Count && slices.Equal(union.Indexes, u.Indexes)
+}
+
+// omitIndexes returns the writes of u without those at omitted.
+func (u UndecidedWrites) omitIndexes(omitted []uint64) (kept UndecidedWrites) {
+	for _, index := range u.Indexes {
+		if !slices.Contains(omitted, index) {
+			kept.Indexes = append(kept.Indexes, index)
+		}
+	}
+	kept.Count = u.Count - len(u.Indexes) + len(kept.Indexes)
+	return kept
 }
 
 func (s *State) addUndecided(command *AddUndecided) error {

@@ -9,7 +9,7 @@
 **Change.** The leader records them in the fence as it merges them, and the loss record keeps the first 1,000 positions and the count. `declare-lost` waits up to 30 s for the lift, and prints them, as `losses` does.
 It holds no keys, because every user can read `LOSSES`. `recover` prints each position with its tables and keys.
 
-A leader that fails between logging such a write and the commit of that record leaves it unnamed.
+A leader that failed between logging such a write and the commit of that record left it unnamed, until [F907](f907-undecided-write-is-logged-before-its-name.md).
 
 **Cost.** One control command for a merge that has such writes, from cluster version 4 on.
 

@@ -53,7 +53,7 @@ func TestLiftNamesTheDroppedWritesOfASoleHolder(t *testing.T) {
 	f.requireMerged(12)
 	require.True(t, f.commands[0].LiftFence.IsPossible)
 
-	lifted := metadata.ReplicatedState{State: f.state}.ApplyProposal(&metadata.Proposal{Leader: &f.commands[0]}).State
+	lifted := f.applyLift()
 	require.Len(t, lifted.Losses, 2)
 	require.Equal(t, metadata.Loss{
 		Epoch: fencedEpoch, AfterIndex: 10, LastIndex: 11, Tables: f.getFence().LogCheck.Tables, IsPossible: true,

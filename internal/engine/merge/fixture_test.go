@@ -50,6 +50,8 @@ type fixture struct {
 	commands []metadata.LeaderCommand
 	// isApplyStalled keeps entries from becoming visible, and isOnOneNode from becoming redundant.
 	isApplyStalled, isOnOneNode bool
+	// isControlStalled discards the commands that only add to the fence.
+	isControlStalled bool
 }
 
 // scriptedNode is a node's orphan log, which it reads one frame at a time.
@@ -120,8 +122,17 @@ func (f *fixture) ProposeAsLeader(command metadata.LeaderCommand) {
 		f.commands = append(f.commands, command)
 		return
 	}
-	*f.getFence() = metadata.ReplicatedState{State: f.state}.ApplyProposal(&metadata.Proposal{Leader: &command}).State.Fences[0]
+	if !f.isControlStalled {
+		*f.getFence() = f.applyCommand(&command).Fences[0]
+	}
 }
+
+func (f *fixture) applyCommand(command *metadata.LeaderCommand) *metadata.State {
+	return metadata.ReplicatedState{State: f.state}.ApplyProposal(&metadata.Proposal{Leader: command}).State
+}
+
+// applyLift returns the state after the command that requireLift has checked.
+func (f *fixture) applyLift() *metadata.State { return f.applyCommand(&f.commands[0]) }
 
 func (f *fixture) getFence() *metadata.Fence { return &f.state.Fences[0] }
 

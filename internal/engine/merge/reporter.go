@@ -37,7 +37,7 @@ func NewReporter(h host.Host, disk storage.Log, view *metadata.View, inheritedSt
 }
 
 // Report periodically sends report, which describes the node's files. Call it while any fence stands, a loss
-// check awaits the node, or report.SetAsideBytes is not 0.
+// check awaits the node, or report has Orphans or SetAsideBytes.
 func (r *Reporter) Report(now host.Time, report Message) {
 	if now >= r.reportAt {
 		r.reportAt = now + reportInterval

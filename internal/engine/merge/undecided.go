@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -33,7 +32,8 @@ func (m *Merger) findAwaitedProvers(
 		return 0
 	}
 	coverage := m.describeCoverage(fence)
-	unverified, restarted := fence.ListUnverifiedGrants(coverage), coverage.Accounted&coverage.Uncertain
+	unverified := append(fence.ListUnverifiedGrants(coverage), m.resolutions[fence.Epoch].gapGrants...)
+	restarted := coverage.Accounted & coverage.Uncertain
 	for _, intent := range undecided {
 		if HasGrantFor(declared, intent.Entry) {
 			continue
@@ -66,20 +66,4 @@ func findAwaitedGroup(
 		}
 	}
 	return awaited
-}
-
-// proposeUndecided reports whether fence names every write that the job has merged without a decision, and otherwise
-// proposes them. A later leader could not name an intent that this one has resumed.
-func (m *Merger) proposeUndecided(now host.Time, fence *metadata.Fence, j *job) (isRecorded bool) {
-	count := len(j.mergedUndecided)
-	writes := metadata.UndecidedWrites{Indexes: j.mergedUndecided[:min(count, metadata.MaxUndecidedIndexes)], Count: count}
-	if count == 0 || fence.Undecided.Includes(writes) {
-		return true
-	}
-	if now >= j.undecidedRetryAt {
-		j.undecidedRetryAt = now + liftRetryInterval
-		command := &metadata.AddUndecided{FenceEpoch: fence.Epoch, UndecidedWrites: writes}
-		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, AddUndecided: command})
-	}
-	return false
 }

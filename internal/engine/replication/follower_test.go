@@ -87,3 +87,11 @@ func TestFollowerDrainsItsSourceBeforeItChanges(t *testing.T) {
 	require.Equal(t, c1, messages[1].Confirm.Source)
 	require.EqualValues(t, 1, messages[1].Confirm.Received)
 }
+
+// F974: a promotion replaces the Follower within one epoch, and the leader ignores the confirmations of an older session.
+func TestLaterFollowerHasANewerSessionAlthoughTheClockHasStopped(t *testing.T) {
+	f := newFollowerFixture(t)
+	f.follower.changeSource(f.host.Time)
+	later := NewFollower(f.host.Time, f.log, idleFetcher{}, new(Freshness), &metadata.View{State: f.state, Self: c3, Run: 1})
+	require.True(t, f.follower.session.isOlderThan(later.session))
+}

@@ -65,3 +65,35 @@ func TestOrphanCommitsOnceItsTornSoleHolderHasStoredIt(t *testing.T) {
 	require.True(t, write.floorHolders.Contains(leader.index))
 	require.Zero(t, s.state.Losses[0].Undecided.Count)
 }
+
+// F907: the leader that merges the write fails before the control plane has its name.
+func TestUndecidedWriteIsNamedAlthoughTheMergingLeaderFails(t *testing.T) {
+	s := newScenario(t, topology{4, 3, false})
+	heal := s.confineLog("a1,a2,a3")
+	s.commitWrite("ALL (a)", newPut("events", "decided", "1"))
+	heal()
+	s.runFor(200 * time.Millisecond)
+	s.killNodes("a3")
+	s.startCall("a1", newWrite("ALL (a)", newPut("events", "undecided", "1")))
+	s.runFor(5 * time.Millisecond)
+	s.killNodes("a1,a2")
+	leader := s.waitForLeader(2)
+	isProposal, hasProposed := matchPayload(host.ChannelControl, "AddUndecided"), false
+	heal = s.dropMessages(func(m *message) bool {
+		hasProposed = hasProposed || isProposal(m)
+		return isProposal(m)
+	})
+	for _, n := range s.getNodes("a1,a2,a3") {
+		s.declareLost(n)
+		s.runFor(100 * time.Millisecond)
+	}
+	s.requireCondition(func() bool { return hasProposed })
+	s.runFor(50 * time.Millisecond)
+	s.killNodes(leader)
+	s.waitForLeader(3)
+	heal()
+	s.requireLift()
+	s.requireValue("events", "undecided", "1")
+	expected := metadata.UndecidedWrites{Indexes: []uint64{s.oracle.writeList[1].version.Index}, Count: 1}
+	require.Equal(t, expected, s.state.Losses[0].Undecided)
+}
