@@ -24,6 +24,10 @@ const (
 // DrawFirstEpoch returns the epoch at which a new cluster begins.
 func DrawFirstEpoch() uint64 { return drawDistantEpoch(1) }
 
+// IsDrawnEpoch reports whether epoch follows a random draw, so that two clusters with a position in it have a common origin.
+// Releases before 0.4.0 began every cluster at epoch 1.
+func IsDrawnEpoch(epoch uint64) bool { return epoch > 2*foreignEpochDistance }
+
 // DrawRestoredEpoch returns the epoch at which to continue a cluster whose last known epoch is lastEpoch.
 func DrawRestoredEpoch(lastEpoch uint64) uint64 {
 	// The original cluster may have continued, with a SkipEpochs at each restart of all its nodes. The margin keeps the

@@ -50,7 +50,7 @@ type PruneResult struct {
 }
 
 // Prune deletes the backups in the directory at location that no restore within options.Keep needs. For each
-// cluster it keeps the anchor, which is its last backup before that span, all later ones, and their bases. It deletes
+// history it keeps the anchor, which is its last backup before that span, all later ones, and their bases. It deletes
 // nothing unless the anchors are intact, and nothing through a symbolic link in the directory.
 func Prune(ctx context.Context, location string, options PruneOptions) (*PruneResult, error) {
 	if options.Keep < 0 {
@@ -70,7 +70,22 @@ func Prune(ctx context.Context, location string, options PruneOptions) (*PruneRe
 		return nil, fmt.Errorf("no subdirectory of %s is a complete backup", parent)
 	}
 	result.Ignored = append(result.Ignored, ignored...)
-	anchors, obsolete := result.selectObsolete(backups, findLogCutoff(ctx, backups, options), options.Now.Add(-options.Keep))
+	earlier, recent := splitAtCutoff(backups, findLogCutoff(ctx, backups, options), options.Now.Add(-options.Keep))
+	anchors := selectAnchors(earlier, recent)
+	var pruned *archive.Archive
+	var archiveAnchor *storedBackup
+	if options.Archive != "" {
+		if pruned, err = openArchiveSummaries(options.Archive); err == nil {
+			archiveAnchor, err = findArchiveAnchor(ctx, pruned, earlier)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if archiveAnchor != nil && !slices.Contains(anchors, archiveAnchor) {
+		anchors = append(anchors, archiveAnchor)
+	}
+	obsolete := result.selectObsolete(backups, slices.Concat(anchors, recent))
 	for i := 0; i < len(anchors) && !options.IsDryRun; i++ {
 		if err = anchors[i].openBases(ctx); err == nil {
 			err = anchors[i].verifyData(ctx, options.Progress)
@@ -79,8 +94,9 @@ func Prune(ctx context.Context, location string, options PruneOptions) (*PruneRe
 			return nil, fmt.Errorf("nothing was deleted: %w", err)
 		}
 	}
-	if options.Archive != "" {
-		if result.ArchiveObjectCount, err = pruneArchive(ctx, anchors, options); err != nil {
+	if archiveAnchor != nil {
+		index := archiveAnchor.Checkpoint.Applied.Index
+		if result.ArchiveObjectCount, err = pruned.Prune(ctx, index, archiveAnchor.State, options.IsDryRun); err != nil {
 			return nil, err
 		}
 	}
@@ -107,7 +123,7 @@ func Prune(ctx context.Context, location string, options PruneOptions) (*PruneRe
 // options.Keep counts from the latest time that a backup or the archive shows, if that is earlier.
 func findLogCutoff(ctx context.Context, backups []*storedBackup, options PruneOptions) time.Time {
 	latest := backups[len(backups)-1].GetTime()
-	// Without a readable segment Prune only keeps more. pruneArchive reports an invalid archive.
+	// Without a readable segment Prune only keeps more. It reports an invalid archive later.
 	if opened, err := openArchiveSummaries(options.Archive); err == nil {
 		if last, err := opened.ReadLastSegment(ctx); err == nil && last != nil && last.GetLastTime().After(latest) {
 			latest = last.GetLastTime()
@@ -160,19 +176,9 @@ func collectChain(key stateKey, backups []*storedBackup, keys map[stateKey]bool)
 }
 
 // selectObsolete sets r.Kept and r.Deleted, and adds links to r.Ignored.
-func (r *PruneResult) selectObsolete(
-	backups []*storedBackup, logCutoff, clockCutoff time.Time,
-) (anchors, obsolete []*storedBackup) {
-	isKept, hasAnchor := map[stateKey]bool{}, map[string]bool{}
-	for _, b := range slices.Backward(backups) {
-		if hasAnchor[b.State.ClusterID] {
-			continue
-		}
-		// The log's time trails while the members' clocks disagree, so the clock of the backup's command must agree.
-		if !b.GetTime().After(logCutoff) && !b.CreatedAt.After(clockCutoff) {
-			hasAnchor[b.State.ClusterID] = true
-			anchors = append(anchors, b)
-		}
+func (r *PruneResult) selectObsolete(backups, needed []*storedBackup) (obsolete []*storedBackup) {
+	isKept := map[stateKey]bool{}
+	for _, b := range needed {
 		collectChain(b.getKey(), backups, isKept)
 	}
 	for _, b := range backups {
@@ -186,7 +192,7 @@ func (r *PruneResult) selectObsolete(
 			obsolete = append(obsolete, b)
 		}
 	}
-	return anchors, obsolete
+	return obsolete
 }
 
 // openArchiveSummaries opens an archive that needs no identity, even if it is encrypted.
@@ -196,22 +202,4 @@ func openArchiveSummaries(location string) (*archive.Archive, error) {
 		opened.ReadsSummaries = true
 	}
 	return opened, err
-}
-
-// pruneArchive deletes nothing unless the archive's cluster has an anchor.
-func pruneArchive(ctx context.Context, anchors []*storedBackup, options PruneOptions) (objectCount int, err error) {
-	pruned, err := openArchiveSummaries(options.Archive)
-	if err != nil {
-		return 0, err
-	}
-	clusterID, err := pruned.ReadClusterID(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for _, anchor := range anchors {
-		if anchor.State.ClusterID == clusterID {
-			return pruned.Prune(ctx, anchor.Checkpoint.Applied.Index, anchor.State, options.IsDryRun)
-		}
-	}
-	return 0, nil
 }

@@ -103,6 +103,11 @@ func (in *input) openArchive(ctx context.Context, identities []age.Identity) (er
 		return fmt.Errorf("%w: %s is of cluster %s, but the backup is of cluster %s",
 			archive.ErrOtherCluster, in.archive, clusterID, m.State.ClusterID)
 	}
+	if in.backup != nil {
+		if err := in.archive.CheckHistory(ctx, m.Checkpoint.Applied, m.State.History); err != nil {
+			return err
+		}
+	}
 	if err := in.checkStart(m.Checkpoint.Applied, m.LogTime); err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ const (
 
 // Archiver copies a cluster's log into an archive.
 type Archiver struct {
-	// ConnectMember, unless nil, returns a connection to a data node that the control state names, and a function that
+	// ConnectMember, unless nil, returns a connection to a data node that its own node names, and a function that
 	// closes it. The archiver asks such nodes only for catalogs that its own node has missed.
 	ConnectMember func(address string) (AdminFunc, func(), error)
 	// Release is what the archiver reports to the nodes. It is initially that of this binary.
@@ -42,14 +42,17 @@ type Archiver struct {
 	nodes     nodeSelector
 	logger    *slog.Logger
 
+	// members holds the data nodes that checkOwner has last accepted.
+	members []memberLocation
 	// pending holds the frames that follow the archive's last segment. It is nil until a new archive has its start.
 	pending *Segment
 	// catalogVersion identifies the last stored catalog. No frame of pending needs a later one.
 	catalogVersion uint64
 	// catalogSequence is the GetCatalogSequence of that catalog, or 0 until this archiver has stored or read it.
 	catalogSequence uint64
-	// lastDictionary is the State.LastDictionary of that catalog. It is valid unless catalogSequence is 0.
+	// lastDictionary and nextTable are those of that catalog. They are valid unless catalogSequence is 0.
 	lastDictionary uint32
+	nextTable      api.TableID
 	// gaps holds, in ascending order, those that no received frame has reached yet.
 	gaps []sequenceGap
 	// isSearchDue says that the archive may lack a dictionary of which search does not know.
@@ -155,8 +158,11 @@ func (a *Archiver) resumeFromArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !claimedAt.Equal(a.claimedAt) {
+		a.members = nil // This is another archive.
+	}
 	a.pending, a.lastName, a.claimedAt = nil, clusterName, claimedAt
-	a.catalogVersion, a.catalogSequence, a.lastDictionary = 0, 0, 0
+	a.catalogVersion, a.catalogSequence, a.lastDictionary, a.nextTable = 0, 0, 0, 0
 	if last != nil {
 		a.continueAfter(last)
 	}
@@ -210,10 +216,11 @@ func (a *Archiver) reportProgress() {
 	a.logger.Info("archived the log", "position", a.pending.After, "log_time", a.archivedAt)
 }
 
-// Run copies until ctx ends, and then what the leader has logged so far. It retries after every failure but a gap.
+// Run copies until ctx ends, and then what the leader has logged so far. It retries after every failure but a gap,
+// and an archive of another history.
 func (a *Archiver) Run(ctx context.Context) error {
 	limitedLogger := loglimit.New(a.logger)
-	a.search = a.startDictionarySearch(ctx)
+	a.search, a.isSearchDue = dictionarySearch{stop: func() {}}, true // It needs the members of the first batch.
 	defer func() { a.search.stop() }()
 	for ctx.Err() == nil {
 		err := a.flushIfDue(ctx)
@@ -222,6 +229,9 @@ func (a *Archiver) Run(ctx context.Context) error {
 		}
 		if err == nil {
 			err = a.advanceDictionarySearch(ctx)
+		}
+		if errors.Is(err, ErrOtherCluster) {
+			return err
 		}
 		if errors.Is(err, ErrGap) {
 			return errors.Join(err, a.flushSegment(ctx))
@@ -269,6 +279,9 @@ func (a *Archiver) copyBatch(ctx context.Context) (leaderIndex uint64, err error
 	}
 	request := ReadRequest{After: after, CatalogVersion: a.catalogVersion, ArchivedAt: a.archivedAt, Release: a.Release}
 	received, err := a.nodes.readBatch(ctx, a.clusterID, request)
+	if err == nil {
+		err = a.checkOwner(ctx, received.Members)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -288,7 +301,8 @@ func (a *Archiver) copyBatch(ctx context.Context) (leaderIndex uint64, err error
 			return 0, err
 		}
 	}
-	if len(received.segment.Frames) == 0 || received.segment.GetLast().Index >= received.AppliedIndex {
+	isCurrent := len(received.segment.Frames) == 0 || received.segment.GetLast().Index >= received.AppliedIndex
+	if isCurrent && !received.HasMoreCatalogs {
 		sleep.For(ctx, pollInterval)
 	}
 	return received.LeaderIndex, nil
@@ -301,7 +315,10 @@ func (a *Archiver) storeCatalog(ctx context.Context, catalog Catalog) error {
 		return err
 	}
 	err = a.createObject(ctx, formatCatalogName(catalog.State.Version), data, &catalog)
-	if err != nil && !errors.Is(err, fs.ErrExist) { // A version has the same state on every node.
+	if errors.Is(err, fs.ErrExist) {
+		err = a.checkStoredCatalog(ctx, catalog.State)
+	}
+	if err != nil {
 		return err
 	}
 	sequence := catalog.State.GetCatalogSequence()
@@ -310,7 +327,7 @@ func (a *Archiver) storeCatalog(ctx context.Context, catalog Catalog) error {
 		a.gaps = append(a.gaps, sequenceGap{a.catalogSequence, sequence})
 	}
 	a.catalogVersion, a.catalogSequence = catalog.State.Version, sequence
-	a.lastDictionary = catalog.State.LastDictionary
+	a.lastDictionary, a.nextTable = catalog.State.LastDictionary, catalog.State.NextTable
 	return nil
 }
 

@@ -77,6 +77,8 @@ type dictionaryChecker struct {
 	uses    []dictionaryUse
 	isUsed  map[uint32]bool
 	decoder logentry.Decoder
+	// live holds the tables of the last catalog entry.
+	live []api.TableID
 }
 
 type dictionaryUse struct {
@@ -108,6 +110,9 @@ func (c *dictionaryChecker) addFrame(frame *logentry.Frame) error {
 		return fmt.Errorf("%w: the frame that ends at %v: %w", ErrDamaged, frame.Last(), err)
 	}
 	for offset := range entries {
+		if catalog := entries[offset].Catalog; catalog != nil {
+			c.live = slices.Clone(catalog.Live)
+		}
 		for _, write := range entries[offset].Writes {
 			if id := storedvalue.GetDictionaryID(write.Value); id != 0 && !write.Delete && !c.isUsed[id] {
 				c.isUsed[id] = true
@@ -117,6 +122,11 @@ func (c *dictionaryChecker) addFrame(frame *logentry.Frame) error {
 		}
 	}
 	return nil
+}
+
+// hasUndefinedTable reports whether the added frames end with a table that was created after c.start, and that no state has.
+func (c *dictionaryChecker) hasUndefinedTable() bool {
+	return slices.ContainsFunc(c.live, func(id api.TableID) bool { return id >= c.start.NextTable && c.tableNames[id] == "" })
 }
 
 // listMissing returns at most one element for each table. It omits tables that were dropped before c.start.

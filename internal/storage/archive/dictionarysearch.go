@@ -97,6 +97,7 @@ func (a *Archiver) advanceDictionarySearch(ctx context.Context) error {
 func (a *Archiver) startDictionarySearch(ctx context.Context) dictionarySearch {
 	ctx, cancel := context.WithCancel(ctx)
 	catalogs, done, ownNodes := make(chan Catalog), make(chan struct{}), slices.Clone(a.nodes.nodes)
+	members := a.members
 	go func() {
 		defer close(done)
 		gap, err := a.archive.findDictionaryGap(ctx)
@@ -106,7 +107,7 @@ func (a *Archiver) startDictionarySearch(ctx context.Context) dictionarySearch {
 		if err != nil || len(gap.isMissing) == 0 {
 			return
 		}
-		nodes, closeNodes := a.connectAllNodes(ownNodes, gap.last)
+		nodes, closeNodes := a.connectAllNodes(ownNodes, members, gap.last)
 		defer closeNodes()
 		for {
 			nodes = slices.DeleteFunc(nodes, func(node Node) bool { return a.searchNode(ctx, node, &gap, catalogs) == nil })

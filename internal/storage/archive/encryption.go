@@ -65,6 +65,7 @@ func RedactState(state *metadata.State) *metadata.State {
 	redacted := &metadata.State{
 		Version: state.Version, ClusterID: state.ClusterID, ClusterVersion: state.ClusterVersion,
 		CatalogChangeCount: state.CatalogChangeCount, LastDictionary: state.LastDictionary,
+		Epoch: state.Epoch, NextTable: state.NextTable,
 	}
 	for _, table := range state.Tables {
 		kept := metadata.Table{ID: table.ID}

@@ -17,10 +17,10 @@ import (
 // The limit is the sequence in the log's first frame. Sequences never fall along the log, so no later frame names an
 // earlier catalog. The index at which the node learned of a change would not do, because its log may have lagged then.
 
-// logStart is the base of a node's log, and the catalog sequence of the frame that follows it.
+// logStart is the base of a node's log, and the epoch and the catalog sequence of the frame that follows it.
 type logStart struct {
-	base     api.Position
-	sequence uint64
+	base            api.Position
+	epoch, sequence uint64
 }
 
 // ExpireCatalogs deletes the catalogs, in memory and in files, that precede the one of the log's first frame. It reads the
@@ -37,7 +37,14 @@ func (s *Source) ExpireCatalogs(ctx context.Context) error {
 		} else if err != nil || len(frames) == 0 {
 			return err
 		}
-		s.logStart = &logStart{log.Base, frames[0].CatalogSequence}
+		s.logStart = &logStart{log.Base, frames[0].Epoch, frames[0].CatalogSequence}
+	}
+	if s.Catalogs.GetVersion() == 0 {
+		return nil
+	}
+	// After a recovery in place the log begins with the former cluster's frames, and release 0.5.0 restarted the sequence.
+	if _, state := s.Catalogs.listCatalogs(math.MaxUint64); s.logStart.epoch <= state.ExaminedEpoch {
+		return nil
 	}
 	s.Catalogs.deleteBefore(s.logStart.sequence)
 	return s.Files.deleteBefore(ctx, s.logStart.sequence)

@@ -46,3 +46,18 @@ func TestCatalogsExpireWithTheLastFrameThatNamesThem(t *testing.T) {
 		}
 	})
 }
+
+func TestFramesOfTheClusterBeforeARecoveryExpireNoCatalog(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		mock, source := f.mocks[0], &f.mocks[0].source
+		mock.catalogSequence = 20
+		for sequence := uint64(1); sequence <= 3; sequence++ {
+			state := newSequencedState(sequence)
+			state.ExaminedEpoch = 2
+			source.Catalogs.RecordState(state, 0, time.Now())
+		}
+		require.NoError(t, source.ExpireCatalogs(t.Context()))
+		recorded, _ := source.Catalogs.listCatalogs(1)
+		require.Len(t, recorded, 3)
+	})
+}

@@ -62,14 +62,14 @@ func (a *Archive) Verify(
 		}
 		for i := range segment.Frames {
 			frame := &segment.Frames[i]
-			if frame.CatalogSequence > known.GetCatalogSequence() && !isStored[frame.CatalogSequence] {
+			if frame.LastIndex > after.Index {
+				if err := dictionaries.addFrame(frame); err != nil {
+					return extent, err
+				}
+			}
+			lacksSequence := frame.CatalogSequence > known.GetCatalogSequence() && !isStored[frame.CatalogSequence]
+			if lacksSequence || dictionaries.hasUndefinedTable() {
 				extent.addCatalogGap(frame)
-			}
-			if frame.LastIndex <= after.Index {
-				continue
-			}
-			if err := dictionaries.addFrame(frame); err != nil {
-				return extent, err
 			}
 		}
 		observe(segment)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -21,18 +22,19 @@ func (a *Archiver) storeMissedCatalogs(ctx context.Context, next *metadata.State
 			return err
 		}
 		if a.catalogSequence = last.State.GetCatalogSequence(); last.State != nil {
-			a.lastDictionary = last.State.LastDictionary
+			a.lastDictionary, a.nextTable = last.State.LastDictionary, last.State.NextTable
 		}
 	}
 	isComplete := func() bool {
 		sequence := next.GetCatalogSequence()
-		return sequence == 0 || (sequence <= a.catalogSequence+1 && hasDictionariesAfter(next, a.lastDictionary))
+		return sequence == 0 ||
+			(sequence <= a.catalogSequence+1 && hasDictionariesAfter(next, a.lastDictionary) && hasTablesFrom(next, a.nextTable))
 	}
 	if isComplete() {
 		return nil
 	}
 	a.isSearchDue = a.isSearchDue || !hasDictionariesAfter(next, a.lastDictionary)
-	nodes, closeNodes := a.connectAllNodes(a.nodes.nodes, next)
+	nodes, closeNodes := a.connectAllNodes(a.nodes.nodes, a.members, next)
 	defer closeNodes()
 	for !isComplete() {
 		var catalogs []Catalog
@@ -63,6 +65,17 @@ func hasDictionariesAfter(state *metadata.State, afterID uint32) bool {
 		}
 	}
 	return afterID+presentCount >= state.LastDictionary
+}
+
+// hasTablesFrom reports whether state still has every table with firstID or a higher ID. A table for lost writes comes and
+// goes without a new sequence.
+func hasTablesFrom(state *metadata.State, firstID api.TableID) bool {
+	for id := max(firstID, 1); id < state.NextTable; id++ {
+		if state.GetTable(id) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // sequenceGap holds the sequences of two consecutive catalogs of the archive, between which some are missing.
@@ -101,13 +114,18 @@ func (a *Archiver) reportNamedGaps(frames []logentry.Frame) {
 	}
 }
 
-// connectAllNodes returns ownNodes, and the other data nodes of state.
-func (a *Archiver) connectAllNodes(ownNodes []Node, state *metadata.State) (nodes []Node, closeNodes func()) {
+// connectAllNodes returns ownNodes, and the other members. A node of release 0.5.0 names none, so state's are used then.
+func (a *Archiver) connectAllNodes(
+	ownNodes []Node, members []memberLocation, state *metadata.State,
+) (nodes []Node, closeNodes func()) {
+	if len(members) == 0 {
+		members = listLocations(state.Members)
+	}
 	nodes = slices.Clone(ownNodes)
 	var closers []func()
-	for _, member := range state.Members {
+	for _, member := range members {
 		isListed := slices.ContainsFunc(nodes, func(node Node) bool { return node.Address == member.ClientAddress })
-		if isListed || !member.Role.HasData() || a.ConnectMember == nil {
+		if isListed || a.ConnectMember == nil {
 			continue
 		}
 		if runAdmin, closeNode, err := a.ConnectMember(member.ClientAddress); err == nil {
@@ -142,7 +160,7 @@ func (a *Archiver) collectCatalogs(ctx context.Context, nodes []Node) (catalogs 
 			continue
 		}
 		catalogs, answered = append(catalogs, received.Catalogs...), append(answered, nodes[i])
-		if count := len(received.Catalogs); count >= maxBatchCatalogs {
+		if count := len(received.Catalogs); count >= maxBatchCatalogs || (count > 0 && received.HasMoreCatalogs) {
 			lastVersion = min(lastVersion, received.Catalogs[count-1].State.Version)
 		}
 	}

@@ -63,7 +63,7 @@ type nodeReply struct {
 }
 
 // readBatch returns the first answer. It asks the next node whenever one fails, and all of them after nodeTimeout.
-// The error matches ErrGap if every node has trimmed the requested frames.
+// The error matches ErrGap if every node has trimmed the requested frames, and ErrOtherCluster if one has another history.
 func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request ReadRequest) (*batch, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -102,6 +102,9 @@ func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request 
 		}
 	}
 	err := errors.Join(failures...)
+	if slices.ContainsFunc(failures, isOtherHistory) {
+		return nil, newDivergenceError(err)
+	}
 	if trimmedCount == len(s.nodes) {
 		return nil, fmt.Errorf("%w: no node retains the log after %v; start an archive at a new location, "+
 			"and then take a backup:\n%w", ErrGap, *request.After, err)

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,18 +34,20 @@ type CatalogFiles struct {
 }
 
 // catalogRevision orders the files. The end of an upgrade does not change the sequence, but needs a file of its own,
-// because the earlier ones omit the content dictionaries.
+// because the earlier ones omit the content dictionaries. So does a table for lost writes, which no operator creates.
 type catalogRevision struct {
 	sequence       uint64
 	clusterVersion int
+	nextTable      api.TableID
 }
 
 func newCatalogRevision(state *metadata.State) catalogRevision {
-	return catalogRevision{state.GetCatalogSequence(), state.GetClusterVersion()}
+	return catalogRevision{state.GetCatalogSequence(), state.GetClusterVersion(), state.NextTable}
 }
 
 func (r catalogRevision) isAfter(other catalogRevision) bool {
-	return r.sequence > other.sequence || (r.sequence == other.sequence && r.clusterVersion > other.clusterVersion)
+	return cmp.Or(cmp.Compare(r.sequence, other.sequence), cmp.Compare(r.clusterVersion, other.clusterVersion),
+		cmp.Compare(r.nextTable, other.nextTable)) > 0
 }
 
 // OpenIncarnation deletes the files of other clusters and incarnations. It must precede SaveCatalogs.
@@ -127,21 +131,22 @@ func deleteOldCatalogs(ctx context.Context, files *Archive) error {
 	return err
 }
 
-// listCatalogs returns the first maxBatchCatalogs readable ones with a version above afterVersion and below endVersion.
+// scanCatalogs yields the readable ones with a version above afterVersion and below endVersion, in ascending order.
 // Another node may have the rest, and an archiver reports what none has.
-func (f *CatalogFiles) listCatalogs(afterVersion, endVersion uint64) (catalogs []Catalog) {
-	files, ctx := f.files.Load(), context.Background()
-	if files == nil {
-		return nil
-	}
-	versions, _ := files.listCatalogVersions(ctx)
-	for _, version := range versions {
-		if version <= afterVersion || version >= endVersion || len(catalogs) == maxBatchCatalogs {
-			continue
+func (f *CatalogFiles) scanCatalogs(afterVersion, endVersion uint64) iter.Seq[Catalog] {
+	return func(yield func(Catalog) bool) {
+		files, ctx := f.files.Load(), context.Background()
+		if files == nil {
+			return
 		}
-		if catalog, err := files.readCatalog(ctx, version); err == nil {
-			catalogs = append(catalogs, catalog)
+		versions, _ := files.listCatalogVersions(ctx)
+		for _, version := range versions {
+			if version <= afterVersion || version >= endVersion {
+				continue
+			}
+			if catalog, err := files.readCatalog(ctx, version); err == nil && !yield(catalog) {
+				return
+			}
 		}
 	}
-	return catalogs
 }

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -19,6 +22,10 @@ func openCatalogFiles(t *testing.T, directory string, incarnation uint64) *Catal
 	files := &CatalogFiles{Directory: directory}
 	require.NoError(t, files.OpenIncarnation(t.Context(), "one", incarnation))
 	return files
+}
+
+func listSaved(files *CatalogFiles) []Catalog {
+	return slices.Collect(files.scanCatalogs(0, math.MaxUint64))
 }
 
 func TestSavedCatalogsOfVersion4OmitContentDictionariesAndEndWithTheIncarnation(t *testing.T) {
@@ -30,11 +37,11 @@ func TestSavedCatalogsOfVersion4OmitContentDictionariesAndEndWithTheIncarnation(
 	require.NoError(t, openCatalogFiles(t, directory, 1).SaveCatalogs(t.Context(), &recorder))
 	require.Equal(t, 1, state.CountContentDictionaries())
 
-	saved := openCatalogFiles(t, directory, 1).listCatalogs(0, math.MaxUint64)
+	saved := listSaved(openCatalogFiles(t, directory, 1))
 	require.Len(t, saved, 1)
 	require.Equal(t, []metadata.Dictionary{structure}, saved[0].State.Tables[0].Dictionaries)
 
-	require.Empty(t, openCatalogFiles(t, directory, 2).listCatalogs(0, math.MaxUint64))
+	require.Empty(t, listSaved(openCatalogFiles(t, directory, 2)))
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
@@ -55,7 +62,7 @@ func TestSavedCatalogsAreBoundedAndSkipADamagedFile(t *testing.T) {
 	versions, err := files.files.Load().listCatalogVersions(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []uint64{3, 4, 5}, versions)
-	require.Len(t, files.listCatalogs(0, math.MaxUint64), 2)
+	require.Len(t, listSaved(files), 2)
 }
 
 func TestDamagedCatalogFileIsSkippedAndReplacedByThatOfAnotherNode(t *testing.T) {
@@ -92,7 +99,7 @@ func TestDamagedCatalogFileIsSkippedAndReplacedByThatOfAnotherNode(t *testing.T)
 					require.NoError(t, source.Files.OpenIncarnation(t.Context(), "one", 1))
 					source.Catalogs.RecordState(newSequencedState(lastSequence), 0, time.Now())
 					require.NoError(t, source.Files.SaveCatalogs(t.Context(), &source.Catalogs))
-					require.Len(t, source.Files.listCatalogs(0, math.MaxUint64), lastSequence-1)
+					require.Len(t, listSaved(&source.Files), lastSequence-1)
 				}
 				f.archiveFor(time.Second)
 				catalogs, err := f.ListCatalogs(t.Context(), 0, newSequencedState(lastSequence).Version)
@@ -134,4 +141,76 @@ func TestArchiveGetsTheDictionaryOfATableThatWasDroppedBeforeARestart(t *testing
 			})
 		})
 	}
+}
+
+func TestArchiveGetsATableForLostWritesThatWasDroppedBeforeARestart(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		before, fenced, lifted := newSequencedState(1), newSequencedState(1), newSequencedState(1)
+		before.NextTable, fenced.NextTable, lifted.NextTable = 1, 2, 2
+		fenced.Version, lifted.Version = before.Version+1, before.Version+2
+		fenced.Tables = []metadata.Table{{ID: 1, Name: metadata.FormatLostWriteTableName(1)}}
+		for _, mock := range f.mocks {
+			mock.source.Catalogs = CatalogRecorder{}
+			mock.source.Catalogs.RecordState(before, 0, time.Now())
+		}
+		f.archiveFor(3 * time.Second)
+		for _, mock := range f.mocks {
+			source := &mock.source
+			source.Catalogs.RecordState(fenced, 0, time.Now())
+			source.Files.Directory = t.TempDir()
+			require.NoError(t, source.Files.OpenIncarnation(t.Context(), "one", 1))
+			require.NoError(t, source.Files.SaveCatalogs(t.Context(), &source.Catalogs))
+			source.Catalogs = CatalogRecorder{}
+			source.Catalogs.RecordState(lifted, 0, time.Now())
+		}
+		f.archiveFor(time.Second)
+		catalogs, err := f.ListCatalogs(t.Context(), before.Version, lifted.Version)
+		require.NoError(t, err)
+		require.Equal(t, fenced, catalogs[0].State)
+	})
+}
+
+func TestVerifyReportsTheFramesOfATableThatNoCatalogHas(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		segment := newSegment("one", api.Position{})
+		for i, live := range [][]api.TableID{{1}, {1, 2}, {1}} {
+			entry := &logentry.Entry{Kind: logentry.KindCatalog, Catalog: &logentry.Catalog{NextTable: 3, Live: live}}
+			header := logentry.Header{Epoch: 1, FirstIndex: uint64(i + 1)}
+			segment.Frames = append(segment.Frames, logentry.EncodeFrame(header, []*logentry.Entry{entry}, logentry.CompressionNone))
+		}
+		require.NoError(t, f.store.CreateObject(t.Context(), formatSegmentName(1), segment.encodeObject()))
+		extent, err := f.Verify(t.Context(), "one", api.Position{}, &metadata.State{NextTable: 2}, func(*Segment) {})
+		require.NoError(t, err)
+		require.Len(t, extent.CatalogGaps, 1)
+		require.Equal(t, []uint64{2, 2}, []uint64{extent.CatalogGaps[0].First.Index, extent.CatalogGaps[0].Last.Index})
+	})
+}
+
+// Only the files of the restarted node have the catalogs. Each exceeds the limit of a batch.
+func TestLargeCatalogsArriveOneAtATime(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const lastSequence = 5
+		source := &f.mocks[0].source
+		source.Files.Directory = t.TempDir()
+		require.NoError(t, source.Files.OpenIncarnation(t.Context(), "one", 1))
+		var state *metadata.State
+		for sequence := uint64(1); sequence <= lastSequence; sequence++ {
+			state = newSequencedState(sequence)
+			state.Users = []metadata.User{{Name: strings.Repeat("u", 4<<20)}}
+			source.Catalogs.RecordState(state, 0, time.Now())
+		}
+		reply, err := source.ReadBatch(ReadRequest{CatalogVersion: 1, Release: api.GetRelease()}, 0, 0)
+		require.NoError(t, err)
+		require.Less(t, len(reply), 5<<20)
+
+		require.NoError(t, source.Files.SaveCatalogs(t.Context(), &source.Catalogs))
+		for _, mock := range f.mocks {
+			mock.source.Catalogs = CatalogRecorder{}
+			mock.source.Catalogs.RecordState(state, 0, time.Now())
+		}
+		f.archiveFor(time.Second)
+		catalogs, err := f.ListCatalogs(t.Context(), 0, state.Version)
+		require.NoError(t, err)
+		require.Len(t, catalogs, lastSequence)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -19,6 +20,8 @@ import (
 const (
 	maxBatchBytes    = 4 << 20
 	maxBatchCatalogs = 16
+	// A batch takes no further catalog once it has maxBatchCatalogBytes of them.
+	maxBatchCatalogBytes = 4 << 20
 )
 
 // ReadRequest is the argument of api.AdminArchiveRead.
@@ -42,8 +45,27 @@ type batch struct {
 	LeaderIndex  uint64 `json:"leader_index"`
 	// Catalogs follow the request's. If the segment has frames, they include every one that the node has.
 	Catalogs []Catalog `json:"catalogs"`
+	// HasMoreCatalogs says that a limit has cut Catalogs. Release 0.5.0 sends neither this nor Members.
+	HasMoreCatalogs bool             `json:"has_more_catalogs,omitempty"`
+	Members         []memberLocation `json:"members,omitempty"`
 	// segment starts later than requested if the node has trimmed its log. It has no CatalogVersion.
 	segment *Segment
+}
+
+// addCatalogs takes the first of catalogs, up to the limits.
+func (b *batch) addCatalogs(catalogs iter.Seq[Catalog]) error {
+	totalBytes := 0
+	for catalog := range catalogs {
+		if b.HasMoreCatalogs = len(b.Catalogs) == maxBatchCatalogs || totalBytes >= maxBatchCatalogBytes; b.HasMoreCatalogs {
+			break
+		}
+		encoded, err := json.Marshal(catalog)
+		if err != nil {
+			return err
+		}
+		b.Catalogs, totalBytes = append(b.Catalogs, catalog), totalBytes+len(encoded)
+	}
+	return nil
 }
 
 func (b *batch) encodeObject() ([]byte, error) {
@@ -87,6 +109,9 @@ type Source struct {
 	Store    Store
 	Catalogs CatalogRecorder
 	Files    CatalogFiles
+	// LocateMembers, unless nil, replaces the replicated addresses of members with those at which they run.
+	LocateMembers func([]metadata.Member) []metadata.Member
+
 	lastRead atomic.Pointer[ReadProgress]
 	releases releaseTracker
 	// logStart belongs to the caller of ExpireCatalogs.
@@ -122,23 +147,35 @@ func (s *Source) ReadBatch(request ReadRequest, appliedIndex, leaderIndex uint64
 	if err := CheckRelease(request.Release, state.GetClusterVersion()); err != nil {
 		return nil, err
 	}
-	// Only an archiver that asks every node gets the files. One from before cluster version 5 lacks content dictionaries,
-	// which another node's memory may have.
-	if request.OmitsFrames && len(catalogs) > 0 {
-		catalogs = append(s.Files.listCatalogs(request.CatalogVersion, catalogs[0].State.Version), catalogs...)
+	if !request.OmitsFrames && !state.History.Contains(segment.After) {
+		return nil, fmt.Errorf("position %v %s %s", segment.After, otherHistoryText, segment.ClusterID)
 	}
-	if len(catalogs) > maxBatchCatalogs || request.OmitsFrames {
-		catalogs = catalogs[:min(len(catalogs), maxBatchCatalogs)]
-	} else if err := s.fillSegment(segment, appliedIndex, state.History); err != nil {
+	reply := &batch{AppliedIndex: appliedIndex, LeaderIndex: leaderIndex, segment: segment}
+	if s.LocateMembers != nil {
+		reply.Members = listLocations(s.LocateMembers(state.Members))
+	}
+	err = reply.addCatalogs(func(yield func(Catalog) bool) {
+		// Only an archiver that asks every node gets the files. One from before cluster version 5 lacks content dictionaries,
+		// which another node's memory may have.
+		if request.OmitsFrames && len(catalogs) > 0 {
+			for catalog := range s.Files.scanCatalogs(request.CatalogVersion, catalogs[0].State.Version) {
+				if !yield(catalog) {
+					return
+				}
+			}
+		}
+		slices.Values(catalogs)(yield)
+	})
+	if err == nil && !request.OmitsFrames && !reply.HasMoreCatalogs {
+		err = s.fillSegment(segment, appliedIndex, state.History)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return (&batch{appliedIndex, leaderIndex, catalogs, segment}).encodeObject()
+	return reply.encodeObject()
 }
 
 func (s *Source) fillSegment(segment *Segment, appliedIndex uint64, history metadata.History) (err error) {
-	if !history.Contains(segment.After) {
-		return fmt.Errorf("position %v is not in the history of cluster %s", segment.After, segment.ClusterID)
-	}
 	firstIndex := segment.After.Index + 1
 	if firstIndex > appliedIndex {
 		return nil

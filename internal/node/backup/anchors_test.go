@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+func TestEachHistoryKeepsAnAnchor(t *testing.T) {
+	t.Parallel()
+	const firstEpoch = 500_000_000_000
+	// A branch with an epoch above 0 forks after index 10.
+	newBackup := func(clusterID string, epoch, index uint64) *storedBackup {
+		m := &Manifest{}
+		m.State = &metadata.State{ClusterID: clusterID, History: metadata.History{{Epoch: firstEpoch, FirstIndex: 1}}}
+		if epoch > 0 {
+			m.State.History = append(m.State.History, metadata.EpochStart{Epoch: firstEpoch + epoch, FirstIndex: 11})
+		}
+		m.Checkpoint.Applied = api.Position{Epoch: firstEpoch + epoch, Index: index}
+		return &storedBackup{Manifest: m}
+	}
+	common, original, copied := newBackup("one", 0, 10), newBackup("one", 0, 20), newBackup("one", 1000, 30)
+	restored, later := newBackup("two", 2000, 30), newBackup("two", 2000, 40)
+	type list = []*storedBackup
+	for name, test := range map[string]struct{ earlier, recent, expected list }{
+		"one history":                   {list{common, original}, nil, list{original}},
+		"a copy":                        {list{common, original, copied}, nil, list{original, copied}},
+		"a recent backup needs another": {list{common, copied}, list{original}, list{common, copied}},
+		"a trial restore":               {list{common, restored, restored}, nil, list{common, restored}},
+		"a restore that has taken over": {list{common, restored, later}, nil, list{later}},
+		"an original that continues":    {list{common, original, restored, later}, nil, list{original, later}},
+	} {
+		require.ElementsMatch(t, test.expected, selectAnchors(test.earlier, test.recent), name)
+	}
+}
