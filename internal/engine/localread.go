@@ -20,6 +20,8 @@ type localRead struct {
 	request  *api.Request
 	done     func(response api.Response, served bool)
 	deadline host.Time
+	// peerMillis, unless 0, is a cluster time that another node has read after the request arrived.
+	peerMillis int64
 }
 
 // ReadLocal answers a STALE, AFTER or AT read from the node's own store. If the store is not recent enough, it
@@ -44,7 +46,7 @@ func (e *Engine) ReadLocal(request *api.Request, done func(response api.Response
 
 func (e *Engine) queueLocalRead(request *api.Request, done func(response api.Response, served bool)) {
 	now := e.host.Now()
-	read := localRead{request, done, now + localReadTimeout}
+	read := localRead{request: request, done: done, deadline: now + localReadTimeout}
 	if e.queueStaleRead(now, read) {
 		return
 	}
@@ -116,7 +118,11 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		return err
 	}, func() {
 		// The log can drop a table, and even fill another of the same name, before the control state shows it.
-		read.done(response, !isUndecided && !isDropped(store, tables))
+		if isUndecided || isDropped(store, tables) {
+			read.done(response, false)
+			return
+		}
+		e.finishLocalRead(read, response)
 	})
 	return true
 }

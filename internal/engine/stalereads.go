@@ -24,6 +24,9 @@ const (
 // A node whose clocks stopped during a pause cannot tell by itself that it is out of date. So it asks one other data
 // node how old its applied index is by that node's clock. One of the two clocks is correct. Any node will do, with or
 // without a leader; the last one that answered first is asked alone.
+//
+// Such a node would also overstate the remaining TTLs. So the answer has the peer's cluster time, and the result of an
+// AFTER read waits for one too if it has a row with a TTL.
 type staleReads struct {
 	// waiting is in order of arrival.
 	waiting []staleRead
@@ -39,6 +42,8 @@ type staleReads struct {
 type staleRead struct {
 	localRead
 	arrivedAt host.Time
+	// response is set if the rows have been read, and only their time is unconfirmed.
+	response *api.Response
 }
 
 // getPeers returns the nodes that are asked for the age of this node's state. A read replica asks its group, so its reads
@@ -58,13 +63,30 @@ func (e *Engine) queueStaleRead(now host.Time, read localRead) bool {
 	if !isRecent {
 		return false
 	}
+	e.awaitSecondClock(staleRead{localRead: read, arrivedAt: now})
+	return true
+}
+
+func (e *Engine) awaitSecondClock(read staleRead) {
 	if e.getPeers() == 0 {
 		read.done(api.Response{}, false)
-		return true
+		return
 	}
-	e.staleReads.waiting = append(e.staleReads.waiting, staleRead{read, now})
-	e.staleReads.rounds.requireRound(now)
-	return true
+	e.staleReads.waiting = append(e.staleReads.waiting, read)
+	e.staleReads.rounds.requireRound(read.arrivedAt)
+}
+
+// finishLocalRead serves response, unless it has a TTL and no peer has told its time since the read arrived.
+func (e *Engine) finishLocalRead(read localRead, response api.Response) {
+	hasTTL := response.ExpiresAt != 0 || slices.ContainsFunc(response.Rows, func(row api.Row) bool { return row.ExpiresAt != 0 })
+	if hasTTL && read.peerMillis == 0 && e.view.State.GetClusterVersion() >= api.ClusterVersion6 {
+		e.awaitSecondClock(staleRead{read, e.host.Now(), new(response)})
+		return
+	}
+	if hasTTL {
+		response.UnixMillis = max(response.UnixMillis, read.peerMillis)
+	}
+	read.done(response, true)
 }
 
 func (e *Engine) advanceStaleReads(now host.Time) (deadline host.Time) {
@@ -102,6 +124,9 @@ func (e *Engine) advanceStaleReads(now host.Time) (deadline host.Time) {
 
 func (e *Engine) answerAgeQuery(from api.NodeID, run uint64, query *replication.AgeQuery) {
 	reply := replication.AgeReply{SentAt: query.SentAt, Age: e.freshness.FindAge(e.host.Now(), query.Applied)}
+	if e.view.Time.MeasuredAt != 0 && e.view.State.GetClusterVersion() >= api.ClusterVersion6 {
+		reply.UnixMillis = e.readClusterTime(e.host.Now())
+	}
 	e.host.Send(from, host.ChannelReplication, reply.Encode(run))
 }
 
@@ -113,13 +138,16 @@ func (e *Engine) receiveAge(from api.NodeID, run uint64, reply *replication.AgeR
 		return
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(read staleRead) bool {
+		read.peerMillis = reply.UnixMillis
 		switch {
 		case read.arrivedAt >= reply.SentAt:
 			return false
-		case replication.IsAgeWithin(reply.Age, read.request.MaxStaleness):
-			s.answeredAt = max(s.answeredAt, reply.SentAt)
-			s.peer = api.NodeSet(0).With(from)
-			s.roundTrip = e.host.Now() - reply.SentAt
+		case read.response != nil && reply.UnixMillis != 0:
+			s.recordAnswer(from, reply.SentAt, e.host.Now())
+			e.finishLocalRead(read.localRead, *read.response)
+			return true
+		case read.response == nil && replication.IsAgeWithin(reply.Age, read.request.MaxStaleness):
+			s.recordAnswer(from, reply.SentAt, e.host.Now())
 			return e.startLocalRead(read.arrivedAt, read.localRead)
 		case from == e.view.State.Leader:
 			e.host.CountEvent("stale_read_refuted")
@@ -130,4 +158,10 @@ func (e *Engine) receiveAge(from api.NodeID, run uint64, reply *replication.AgeR
 			return false
 		}
 	})
+}
+
+func (s *staleReads) recordAnswer(from api.NodeID, sentAt, now host.Time) {
+	s.answeredAt = max(s.answeredAt, sentAt)
+	s.peer = api.NodeSet(0).With(from)
+	s.roundTrip = now - sentAt
 }

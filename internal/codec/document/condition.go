@@ -61,13 +61,24 @@ func (v Value) ParseInstant() Instant {
 		decimal, _ := v.ParseDecimal() // A saturated exponent has the right order.
 		return decimal.toInstant()
 	case KindString:
-		// RFC 3339 allows a lowercase "t" and "z", which package time does not.
-		parsed, err := time.Parse(time.RFC3339, strings.ToUpper(string(v.DecodeString())))
-		if err == nil {
+		if parsed, err := parseRFC3339(string(v.DecodeString())); err == nil {
 			return Instant{isTime: true, hasFraction: parsed.Nanosecond()%1e6 != 0, unixMillis: parsed.UnixMilli()}
 		}
 	}
 	return Instant{}
+}
+
+// parseRFC3339 also accepts what package time does not: a lowercase "t" and "z", and a leap second, which has the Unix time
+// of the second after it.
+func parseRFC3339(text string) (time.Time, error) {
+	const secondsOffset = len("2006-01-02T15:04:")
+	text = strings.ToUpper(text)
+	rest, isLeapSecond := strings.CutPrefix(text[min(secondsOffset, len(text)):], "60")
+	if !isLeapSecond {
+		return time.Parse(time.RFC3339, text)
+	}
+	parsed, err := time.Parse(time.RFC3339, text[:secondsOffset]+"59"+rest)
+	return parsed.Add(time.Second), err
 }
 
 func (d Decimal) toInstant() Instant {

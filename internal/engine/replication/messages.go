@@ -135,11 +135,19 @@ func (q *AgeQuery) Encode(run uint64) []byte {
 }
 
 // AgeReply answers the AgeQuery with the same SentAt. Age is a result of Freshness.FindAge.
-type AgeReply struct{ SentAt, Age host.Time }
+type AgeReply struct {
+	SentAt, Age host.Time
+	// UnixMillis is the sender's cluster time, or 0 if it has none. It needs api.ClusterVersion6.
+	UnixMillis int64
+}
 
 // Encode returns the payload of a reply to the process run.
 func (r *AgeReply) Encode(run uint64) []byte {
-	return encodeMessage(tagAgeReply, 0, Session{Run: run}, 0, uint64(r.SentAt), uint64(r.Age))
+	fields := []uint64{uint64(r.SentAt), uint64(r.Age), uint64(r.UnixMillis)}
+	if r.UnixMillis == 0 {
+		fields = fields[:2]
+	}
+	return encodeMessage(tagAgeReply, 0, Session{Run: run}, 0, fields...)
 }
 
 // encodeFlags returns a number with one bit per flag, of which the first is the most significant.
@@ -248,7 +256,10 @@ func DecodeMessage(payload []byte) (Message, error) {
 	case tagAgeQuery:
 		message.AgeQuery = &AgeQuery{host.Time(reader.Uint()), reader.Uint()}
 	case tagAgeReply:
-		message.AgeReply = &AgeReply{host.Time(reader.Uint()), host.Time(reader.Uint())}
+		message.AgeReply = &AgeReply{SentAt: host.Time(reader.Uint()), Age: host.Time(reader.Uint())}
+		if reader.Len() > 0 {
+			message.AgeReply.UnixMillis = int64(reader.Uint())
+		}
 	default:
 		reader.Fail()
 	}
