@@ -52,6 +52,8 @@ type Options struct {
 	FS vfs.FS
 	// Logger receives write stalls and background errors. The default discards them.
 	Logger *slog.Logger
+
+	tableDescriptors *tableDescriptors
 }
 
 func (o *Options) allowsPointers() bool { return o.RequiresOldFormat == nil || !o.RequiresOldFormat() }
@@ -64,6 +66,7 @@ func (o *Options) setDefaults() {
 	o.FlushInterval = cmp.Or(o.FlushInterval, 10*time.Second)
 	o.RequestIDRetention = cmp.Or(o.RequestIDRetention, api.RequestIDRetention)
 	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.tableDescriptors = cmp.Or(o.tableDescriptors, newTableDescriptors(getStoreFileCount()/2)) // The value log gets the rest.
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 }
 
