@@ -145,9 +145,12 @@ func (s *State) WasTableDropped(name string) bool {
 // revokeRights removes every user's right on the table called name, which a later table may be called too.
 func (s *State) revokeRights(name string) {
 	for i := range s.Users {
+		// The other users share their rights with the earlier states, which a node retains for its archiver.
 		user := &s.Users[i]
-		user.Rights = maps.Clone(user.Rights)
-		delete(user.Rights, name)
+		if _, hasRight := user.Rights[name]; hasRight {
+			user.Rights = maps.Clone(user.Rights)
+			delete(user.Rights, name)
+		}
 	}
 }
 

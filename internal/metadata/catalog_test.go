@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"encoding/json"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,14 @@ func TestDroppedTableLeavesNoRight(t *testing.T) {
 	require.Equal(t, rights, dropTable("future"), "a refused command revokes nothing")
 	require.Equal(t, rights, dropTable("*"))
 	require.Equal(t, rights, applyEntry(`{"DropTable": "events"}`), "an entry of release 0.1.0 keeps its effect")
+}
+
+func TestDropOfATableCopiesOnlyTheRightsThatNameIt(t *testing.T) {
+	state := newServingState(t)
+	require.NoError(t, state.createUser(&User{Name: "other", PasswordHash: "hash", Rights: map[string]string{"future": "read"}}))
+	next := ReplicatedState{State: state}.ApplyProposal(&Proposal{Operator: &OperatorCommand{Command: Command{DropTable: "events"}}}).State
+	require.Nil(t, next.FindTable("events"))
+	require.Equal(t, reflect.ValueOf(state.FindUser("other").Rights).Pointer(), reflect.ValueOf(next.FindUser("other").Rights).Pointer())
 }
 
 func TestOperatorCommands(t *testing.T) {

@@ -90,6 +90,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 		return nil, err
 	}
 	d.archive = &archive.Source{Log: d.log, Store: d.store}
+	d.archive.Catalogs.MaxBytes = int(n.options.Memory.ScaleSize(archive.DefaultRecordedBytes))
 	d.catalogSaver = newCatalogSaver(d)
 	d.reservedLog.Log = archivedLog{d.log, d.archive, 2 * n.options.Engine.Replication.RetainBytes}
 	d.history = newHistoryService(d)

@@ -13,6 +13,9 @@ import (
 // maxRecordedCatalogs bounds the changes that a node remembers for an archiver that is behind.
 const maxRecordedCatalogs = 1024
 
+// DefaultRecordedBytes is CatalogRecorder.MaxBytes for a node of full size.
+const DefaultRecordedBytes = 256 << 20
+
 // Catalog is a control state. Frames name the one in force by its State.GetCatalogSequence. Before cluster version 4
 // they name none, and only the point at which a node learned of a catalog orders it among them.
 type Catalog struct {
@@ -22,6 +25,8 @@ type Catalog struct {
 	LogIndex uint64 `json:"log_index"`
 	// PreviousVersion is the State.Version of the preceding catalog in the archive, or 0.
 	PreviousVersion uint64 `json:"previous_version"`
+	// retainedBytes is the memory that a CatalogRecorder frees with this catalog. It is 0 for the last.
+	retainedBytes int
 }
 
 func (c *Catalog) encodeObject() ([]byte, error) {
@@ -32,6 +37,10 @@ func (c *Catalog) encodeObject() ([]byte, error) {
 // CatalogRecorder remembers a node's recent catalogs. An archiver that was stopped thus still gets the name and the
 // dictionaries of a table that has been dropped meanwhile. The zero value is ready, and safe for concurrent use.
 type CatalogRecorder struct {
+	// MaxBytes, unless 0, bounds the memory of the replaced catalogs. The last of them stays anyway, so that CatalogFiles
+	// gets it. An archiver reads the earlier ones from there.
+	MaxBytes int
+
 	mutex sync.Mutex
 	// catalogs is ascending in version. Its last element equals the state of version in every field that a restore keeps.
 	catalogs []Catalog
@@ -58,11 +67,17 @@ func (r *CatalogRecorder) RecordState(state *metadata.State, logIndex uint64, no
 		if reflect.DeepEqual(state.Tables, previous.Tables) {
 			state.Tables = previous.Tables
 		}
+		r.catalogs[count-1].retainedBytes = measureUnsharedBytes(previous, state)
 	}
 	r.catalogs = append(r.catalogs, Catalog{State: state, ObservedAt: now.UTC(), LogIndex: logIndex})
-	if len(r.catalogs) > maxRecordedCatalogs {
-		r.catalogs = slices.Delete(r.catalogs, 0, 1)
+	start, totalBytes := max(len(r.catalogs)-maxRecordedCatalogs, 0), 0
+	for i := len(r.catalogs) - 2; i >= start && r.MaxBytes > 0; i-- {
+		if totalBytes += r.catalogs[i].retainedBytes; totalBytes > r.MaxBytes {
+			start = min(i+1, len(r.catalogs)-2)
+			break
+		}
 	}
+	r.catalogs = slices.Delete(r.catalogs, 0, start)
 }
 
 // isSameCatalog ignores the fields that change with the load.
