@@ -13,7 +13,7 @@ type LossesCommand struct {
 	Writes       bool            `xor:"action" help:"List each write that is known, and say whether any is missing."`
 	Resubmit     positiveInteger `xor:"action" placeholder:"EPOCH" help:"Repeat this epoch's lost writes once, except those that would overwrite a newer one."`
 	Scope        string          `help:"With --resubmit: a scope that implies majority (default: majority)."`
-	Acknowledge  positiveInteger `xor:"action" placeholder:"EPOCH" help:"End the warning in 'status' about this epoch's losses. They stay listed, but can no longer be resubmitted."`
+	Acknowledge  positiveInteger `xor:"action" placeholder:"EPOCH" help:"End the warning in 'status' about this epoch's losses. They stay listed, but can no longer be resubmitted. A possible loss warns again, and can be resubmitted, if a later report proves it."`
 	DeleteWrites bool            `help:"With --acknowledge: also delete the list of --writes."`
 	ClientFlags
 }
@@ -35,7 +35,7 @@ func (c *LossesCommand) Run(ctx context.Context, s *session) error {
 	case c.DeleteWrites:
 		return printWith(s.PrintCatalogChange)(s.DeleteLostWrites(ctx, uint64(c.Acknowledge)))
 	case c.Acknowledge != 0:
-		return printWith(s.PrintCatalogChange)(s.AcknowledgeLosses(ctx, uint64(c.Acknowledge)))
+		return acknowledgeLosses(ctx, s, uint64(c.Acknowledge))
 	case c.Resubmit != 0:
 		results, err := s.ResubmitLostWrites(ctx, uint64(c.Resubmit), c.Scope)
 		if err != nil && len(results) == 0 {
@@ -47,6 +47,18 @@ func (c *LossesCommand) Run(ctx context.Context, s *session) error {
 	default:
 		return printWith(s.PrintLosses)(s.ListLosses(ctx))
 	}
+}
+
+func acknowledgeLosses(ctx context.Context, s *session, epoch uint64) error {
+	if err := printWith(s.PrintCatalogChange)(s.AcknowledgeLosses(ctx, epoch)); err != nil {
+		return err
+	}
+	// The acknowledgement has committed, so a failure of this query only omits the note.
+	losses, _ := s.ListLosses(ctx)
+	if slices.ContainsFunc(losses, func(loss client.Loss) bool { return loss.Epoch == epoch && loss.Possible }) {
+		s.PrintPossibleLossNote(epoch)
+	}
+	return nil
 }
 
 func listLostWrites(ctx context.Context, s *session) ([]client.LostWrites, error) {

@@ -1,15 +1,53 @@
 package metadata
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// An operator acknowledges a possible loss because no lost write is known. A gateway that was paused can still report one.
+// So while the list may grow, the acknowledgement only ends the warning, and the tables keep their tombstones. A reported
+// write voids it. It becomes final once every gateway has reported none, or with the deletion of the list.
+
+// NeedsWarning reports whether the status must mention l.
+func (l *Loss) NeedsWarning() bool {
+	return l.IsProvenAfterAcknowledgement || (!l.IsAcknowledged && !l.IsWarningDeferred)
+}
 
 // acknowledgeLosses marks the present loss records of epoch. A later one of the same epoch warns again.
 func (s *State) acknowledgeLosses(epoch uint64) error {
 	err := fmt.Errorf("epoch %d has no loss record", epoch)
 	for i := range s.Losses {
-		if s.Losses[i].Epoch == epoch {
-			s.Losses[i].IsAcknowledged = true
+		if loss := &s.Losses[i]; loss.Epoch == epoch {
+			loss.IsWarningDeferred = s.GetClusterVersion() >= api.ClusterVersion6 && loss.AwaitsConfirmation() && !loss.IsAcknowledged
+			loss.IsAcknowledged, loss.IsProvenAfterAcknowledgement = !loss.IsWarningDeferred, false
 			err = nil
 		}
 	}
 	return err
+}
+
+// AwaitsConfirmation reports whether a gateway's report can still show that an acknowledged write is missing.
+func (l *Loss) AwaitsConfirmation() bool { return l.IsPossible && len(l.Gateways) > 0 }
+
+// confirmLoss follows such a report. After a final acknowledgement it restores only the warning.
+func (s *State) confirmLoss(epoch uint64) error {
+	loss := FindElement(s.Losses, func(loss *Loss) bool { return loss.Epoch == epoch && loss.AwaitsConfirmation() })
+	if loss == nil {
+		return errIgnored
+	}
+	loss.IsPossible, loss.IsWarningDeferred = false, false
+	loss.IsProvenAfterAcknowledgement = loss.IsAcknowledged && s.GetClusterVersion() >= api.ClusterVersion6
+	return nil
+}
+
+// finishAcknowledgement follows the last report of epoch's gateways, if none has proven the loss.
+func (s *State) finishAcknowledgement(epoch uint64) error {
+	loss := FindElement(s.Losses, func(loss *Loss) bool { return loss.Epoch == epoch && loss.IsWarningDeferred })
+	if loss == nil {
+		return errIgnored
+	}
+	loss.IsAcknowledged, loss.IsWarningDeferred = true, false
+	return nil
 }

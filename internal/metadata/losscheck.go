@@ -52,7 +52,8 @@ type UpdateLossCheck struct {
 	IsLost, IsPossible bool `json:",omitempty"`
 	// ClearedNodes have no entry above AfterIndex, or need not report.
 	ClearedNodes api.NodeSet `json:",omitempty"`
-	// EndsList says that no further report of a gateway is awaited. It drops the lost-write table.
+	// EndsList says that no further report of a gateway is awaited. It drops the lost-write table. Without a LossCheck it
+	// ends Loss.IsWarningDeferred.
 	EndsList bool `json:",omitempty"`
 }
 
@@ -180,25 +181,14 @@ func (id GatewayID) RanOn(nodes api.NodeSet) bool {
 	return id.Node != api.NoNode && nodes.Contains(id.Node)
 }
 
-// AwaitsConfirmation reports whether a gateway's report can still show that an acknowledged write is missing.
-func (l *Loss) AwaitsConfirmation() bool { return l.IsPossible && len(l.Gateways) > 0 }
-
-// confirmLoss follows such a report.
-func (s *State) confirmLoss(epoch uint64) error {
-	loss := FindElement(s.Losses, func(loss *Loss) bool { return loss.Epoch == epoch && loss.AwaitsConfirmation() })
-	if loss == nil {
-		return errIgnored
-	}
-	loss.IsPossible = false
-	return nil
-}
-
 func (s *State) updateLossCheck(command *UpdateLossCheck) error {
 	s.LossChecks = slices.Clone(s.LossChecks)
 	check := s.FindLossCheck(command.CheckEpoch)
 	switch {
 	case check == nil && command.IsLost && !command.IsPossible:
 		return s.confirmLoss(command.CheckEpoch)
+	case check == nil && command.EndsList:
+		return s.finishAcknowledgement(command.CheckEpoch)
 	case check == nil:
 		return errIgnored
 	case command.IsLost:

@@ -8,6 +8,6 @@
 
 **Fix.** Once a second, the leader reads the list of each `possible` record that may still grow. A reported index above the record ends `possible`.
 
-**What remains.** A record that an operator has already acknowledged changes in `LOSSES`, but does not warn again.
+**What remained.** A record that an operator had already acknowledged did not warn again. That is [F906](f906-acknowledged-possible-loss-stays-silent.md).
 
 **Test.** `TestGatewayThatNeverReportsLeavesAPossibleLoss`.

@@ -25,6 +25,12 @@ func (c *Console) PrintCatalogChange(change client.CatalogChange) error {
 	})
 }
 
+// PrintPossibleLossNote follows the acknowledgement of a possible loss of epoch.
+func (c *Console) PrintPossibleLossNote(epoch uint64) {
+	c.printNote("If 'quorate losses --writes' names a node or a router that has not reported, the tables keep their delete "+
+		"markers for its report. Once you know that it has ended, run 'quorate losses --acknowledge %d --delete-writes'.", epoch)
+}
+
 // PrintTables prints the results of client.Client.ListTables and EstimateTableSizes. sizes may lack any table.
 func (c *Console) PrintTables(settings []client.TableSettings, sizes []client.TableSize) error {
 	type sizedTable struct {

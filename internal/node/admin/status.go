@@ -327,7 +327,7 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 			"its vote.", change, state.Departing))
 	}
 	for _, loss := range state.Losses {
-		if loss.IsAcknowledged {
+		if !loss.NeedsWarning() {
 			continue
 		}
 		var limit string

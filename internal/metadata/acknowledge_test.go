@@ -1,0 +1,35 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func newPossibleLossState(clusterVersion int) *State {
+	return &State{ClusterVersion: clusterVersion, Losses: []Loss{{Epoch: 1, IsPossible: true, Gateways: make([]Gateway, 1)}}}
+}
+
+// The tombstones are gone, so a resubmission could undo a delete.
+func TestLossThatWasAcknowledgedBeforeTheUpgradeWarnsAgainWithoutAResubmission(t *testing.T) {
+	state := newPossibleLossState(api.ClusterVersion5)
+	loss := &state.Losses[0]
+	require.NoError(t, state.acknowledgeLosses(1))
+	state.ClusterVersion = api.ClusterVersion6
+	require.NoError(t, state.acknowledgeLosses(1))
+	require.NoError(t, state.confirmLoss(1))
+	require.True(t, loss.NeedsWarning())
+	require.False(t, loss.AllowsResubmission())
+	require.NoError(t, state.acknowledgeLosses(1))
+	require.False(t, loss.NeedsWarning())
+}
+
+func TestDeletionOfTheListMakesAnAcknowledgementFinal(t *testing.T) {
+	state := newPossibleLossState(api.ClusterVersion6)
+	require.NoError(t, state.acknowledgeLosses(1))
+	require.True(t, state.Losses[0].AllowsResubmission())
+	require.NoError(t, state.deleteLostWrites(1))
+	require.Equal(t, Loss{Epoch: 1, IsPossible: true, IsAcknowledged: true}, state.Losses[0])
+}
