@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -16,7 +17,8 @@ func CheckSize(data []byte, maxArrayLength, maxTokenCount int, rawNames ...strin
 	for range maxTokenCount + 1 {
 		token, err := decoder.ReadToken()
 		kind, length := decoder.StackIndex(decoder.StackDepth())
-		if isName := kind == '{' && length%2 == 1; err == nil && isName && slices.Contains(rawNames, token.String()) {
+		isRawName := func(name string) bool { return strings.EqualFold(name, token.String()) } // As in Decode.
+		if isName := kind == '{' && length%2 == 1; err == nil && isName && slices.ContainsFunc(rawNames, isRawName) {
 			err = decoder.SkipValue()
 		}
 		if err != nil {

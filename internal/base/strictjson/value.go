@@ -3,7 +3,6 @@ package strictjson
 import (
 	"bytes"
 	"encoding/json"
-	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -32,7 +31,8 @@ func (v *Value) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// IsDocument reports whether data, which is valid JSON, is an array, or an object without the form of Bytes.
+// IsDocument reports whether data, which is valid JSON, is an array, or an object without the form of Bytes. The
+// names in a document are data, so unlike a request's they match in one letter case only.
 func IsDocument(data []byte) bool {
 	if kind := jsontext.Value(data).Kind(); kind != '{' {
 		return kind == '['
@@ -40,7 +40,7 @@ func IsDocument(data []byte) bool {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data))
 	_, _ = decoder.ReadToken()
 	name, err := decoder.ReadToken()
-	if err != nil || name.Kind() != '"' || !strings.EqualFold(name.String(), "base64") {
+	if err != nil || name.Kind() != '"' || name.String() != "base64" {
 		return true
 	}
 	return decoder.SkipValue() != nil || decoder.PeekKind() != '}'

@@ -15,6 +15,8 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+
+	"github.com/tervola/quorate/internal/base/strictjson"
 )
 
 // Console writes results to Output, and warnings and progress to Diagnostics.
@@ -57,9 +59,14 @@ func quoteUnprintable(text string) string {
 // printResult prints result as one line of JSON, or else the text that describe produces.
 func (c *Console) printResult(result any, describe func(report)) error {
 	if c.JSON {
-		encoder := json.NewEncoder(c.Output)
+		var text bytes.Buffer
+		encoder := json.NewEncoder(&text)
 		encoder.SetEscapeHTML(false)
-		return encoder.Encode(result)
+		if err := encoder.Encode(result); err != nil {
+			return err
+		}
+		_, err := c.Output.Write(strictjson.EscapeUnprintable(text.Bytes()))
+		return err
 	}
 	var text bytes.Buffer
 	writer := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)

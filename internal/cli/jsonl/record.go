@@ -98,16 +98,10 @@ func parseField(field json.RawMessage) ([]byte, error) {
 	if field == nil {
 		return nil, errors.New("the field is missing")
 	}
-	if field[0] != '"' && !isBase64Object(field) {
+	if isBytes := field[0] == '"' || (field[0] == '{' && !strictjson.IsDocument(field)); !isBytes {
 		return field, nil
 	}
 	var data strictjson.Bytes
 	err := data.UnmarshalJSON(field)
 	return data, err
-}
-
-func isBase64Object(field json.RawMessage) bool {
-	var members map[string]json.RawMessage
-	return bytes.Contains(field, []byte(`"base64"`)) && json.Unmarshal(field, &members) == nil && len(members) == 1 &&
-		members["base64"] != nil
 }

@@ -3,9 +3,12 @@ package index
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/document"
@@ -54,7 +57,7 @@ func (b *Bounds) ApplyTo(request *api.Request) (err error) {
 		keys.applyBound("GE", b.GreaterOrEqual, keys.raiseStart), keys.applyBound("GT", b.Greater, keys.raiseStart, afterAllTags),
 		keys.applyBound("LE", b.LessOrEqual, keys.lowerEnd, afterAllTags), keys.applyBound("LT", b.Less, keys.lowerEnd))
 	if err == nil && len(b.Cursor) > 0 {
-		err = keys.applyCursor(b.Cursor, request.Reverse)
+		err = keys.applyCursor(b.Cursor, request)
 	}
 	if bytes.Compare(keys.start, keys.end) > 0 {
 		keys.end = keys.start
@@ -105,13 +108,15 @@ func (r *keyRange) applyBound(name string, text []byte, narrow func(key []byte),
 	return nil
 }
 
-// applyCursor rejects a cursor outside r, which no page of this query has returned.
-func (r *keyRange) applyCursor(cursor []byte, isReverse bool) error {
-	key, err := base64.RawURLEncoding.AppendDecode(nil, cursor)
-	if err != nil || bytes.Compare(key, r.start) < 0 || bytes.Compare(key, r.end) > 0 {
+// applyCursor rejects a cursor outside r or of another index, which no page of this query has returned.
+func (r *keyRange) applyCursor(cursor []byte, request *api.Request) error {
+	text, tag, hasTag := bytes.Cut(cursor, []byte{tagSeparator})
+	key, err := base64.RawURLEncoding.AppendDecode(nil, text)
+	isForeign := hasTag && !bytes.Equal(tag, appendTag(nil, request))
+	if err != nil || isForeign || bytes.Compare(key, r.start) < 0 || bytes.Compare(key, r.end) > 0 {
 		return fmt.Errorf("CURSOR %.64q is not the next of a page of this query", cursor)
 	}
-	if isReverse {
+	if request.Reverse {
 		r.end = key
 	} else {
 		r.start = key
@@ -119,5 +124,21 @@ func (r *keyRange) applyCursor(cursor []byte, isReverse bool) error {
 	return nil
 }
 
-// EncodeCursor returns the printable form of the api.Response.Next of a query.
-func EncodeCursor(next []byte) []byte { return base64.RawURLEncoding.AppendEncode(nil, next) }
+// tagSeparator is outside the alphabet of base64.
+const tagSeparator = '.'
+
+// appendTag appends a hash of the names of the table and the index that request queries.
+func appendTag(buffer []byte, request *api.Request) []byte {
+	hash := xxh3.HashStringSeed(request.Query.Index, xxh3.Hash(request.Table))
+	return base64.RawURLEncoding.AppendEncode(buffer, binary.LittleEndian.AppendUint64(nil, hash))
+}
+
+// EncodeCursor returns the printable form of next, the api.Response.Next of request. Before api.ClusterVersion6 it has no
+// tag, which a node or a router of the earlier release would reject.
+func EncodeCursor(next []byte, request *api.Request, clusterVersion int) []byte {
+	cursor := base64.RawURLEncoding.AppendEncode(nil, next)
+	if len(next) == 0 || clusterVersion < api.ClusterVersion6 {
+		return cursor
+	}
+	return appendTag(append(cursor, tagSeparator), request)
+}

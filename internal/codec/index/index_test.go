@@ -127,10 +127,27 @@ func TestInvalidBoundsAreRejected(t *testing.T) {
 		"LE and LT":           {LessOrEqual: one, Less: one},
 		"bounds for 9 fields": {Equal: slices.Repeat([][]byte{one}, 8), Less: one},
 		`CURSOR "!"`:          {Cursor: []byte("!")},
-		`CURSOR "AA"`:         {Cursor: EncodeCursor(ProgressKey)},
-		`CURSOR "QA"`:         {Equal: [][]byte{one}, Cursor: EncodeCursor([]byte{stringTag})},
+		`CURSOR "AA"`:         {Cursor: EncodeCursor(ProgressKey, nil, api.ClusterVersion5)},
+		`CURSOR "QA"`:         {Equal: [][]byte{one}, Cursor: EncodeCursor([]byte{stringTag}, nil, api.ClusterVersion5)},
 	} {
 		require.ErrorContains(t, b.ApplyTo(&api.Request{Query: new(api.Query)}), message)
+	}
+}
+
+func TestCursorBelongsToOneIndexOfOneTable(t *testing.T) {
+	newQuery := func(table, index string) *api.Request {
+		return &api.Request{Table: []byte(table), Query: &api.Query{Index: index}}
+	}
+	next := []byte{stringTag, 'k'}
+	for _, version := range []int{api.ClusterVersion5, api.ClusterVersion6} {
+		request := newQuery("bookings", "by_price")
+		require.NoError(t, (&Bounds{Cursor: EncodeCursor(next, request, version)}).ApplyTo(request))
+		require.Equal(t, next, request.Key)
+		require.Empty(t, EncodeCursor(nil, request, version))
+	}
+	bounds := Bounds{Cursor: EncodeCursor(next, newQuery("bookings", "by_price"), api.ClusterVersion6)}
+	for _, other := range []*api.Request{newQuery("bookings", "by_teu"), newQuery("quotes", "by_price")} {
+		require.ErrorContains(t, bounds.ApplyTo(other), "is not the next of a page of this query")
 	}
 }
 

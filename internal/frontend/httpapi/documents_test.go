@@ -23,11 +23,16 @@ func TestValueMayBeADocument(t *testing.T) {
 		return response
 	})
 	longArray := "[" + strings.Repeat("0,", 100*api.MaxOperations) + "0]"
-	for _, value := range []string{`{"z":1.10,"a":null}`, longArray, `{"base64":"/w==","n":1}`, `{"base64":"/w=="}`, `"text"`, `"1"`} {
-		recorder := sendRequest(t, root, putPattern, `{"table": "t", "key": "k", "value": `+value+`}`)
-		require.Equal(t, http.StatusOK, recorder.Code, recorder.Body)
-		recorder = sendRequest(t, root, "POST /v1/get", `{"table": "t", "key": "k", "as_json": true}`)
-		assert.True(t, strings.HasPrefix(recorder.Body.String(), `{"value":`+value+`,`), "%.100s", recorder.Body)
+	for _, value := range []string{
+		`{"z":1.10,"a":null}`, longArray, `{"base64":"/w==","n":1}`, `{"base64":"/w=="}`, `"text"`, `"1"`,
+		`{"Base64":"aGk="}`, `{"xml":"<a>&</a>` + "\u2028" + `"}`,
+	} {
+		for _, name := range []string{"value", "Value"} {
+			recorder := sendRequest(t, root, putPattern, `{"table": "t", "key": "k", "`+name+`": `+value+`}`)
+			require.Equal(t, http.StatusOK, recorder.Code, recorder.Body)
+			recorder = sendRequest(t, root, "POST /v1/get", `{"table": "t", "key": "k", "as_json": true}`)
+			assert.True(t, strings.HasPrefix(recorder.Body.String(), `{"value":`+value+`,`), "%.100s", recorder.Body)
+		}
 	}
 
 	sendRequest(t, root, putPattern, `{"table": "t", "key": "k", "value": {"a": [1.10]}}`)

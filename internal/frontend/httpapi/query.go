@@ -37,8 +37,8 @@ func runQuery(e *exchange, message *queryRequest) (any, error) {
 		return nil, errors.New("index is required")
 	}
 	request := api.Request{
-		Kind: api.KindQuery, Query: &api.Query{Index: message.Index, IsCount: message.Count}, Reverse: message.Reverse,
-		Limit: getOrDefault(message.Limit, 0), Fields: convertFields(message.Fields),
+		Kind: api.KindQuery, Table: []byte(message.Table), Query: &api.Query{Index: message.Index, IsCount: message.Count},
+		Reverse: message.Reverse, Limit: getOrDefault(message.Limit, 0), Fields: convertFields(message.Fields),
 	}
 	if message.Sum != nil {
 		request.Query.SumPointer = []byte(*message.Sum)
@@ -58,7 +58,8 @@ func runQuery(e *exchange, message *queryRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if response.Next = index.EncodeCursor(response.Next); !query.IsCount {
+	response.Next = index.EncodeCursor(response.Next, &request, e.handler.config.Service.GetState().GetClusterVersion())
+	if !query.IsCount {
 		return newRangeReply(&response, message.AsJSON || message.Fields != nil), nil
 	}
 	sum, err := service.SumRows(query.SumPointer, response.Rows)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -54,15 +55,24 @@ func (e *exchange) writeResult(writer http.ResponseWriter, result any) error {
 	defer release()
 	var body []byte
 	e.handler.encodingBytes.Add(int64(e.readBytes))
-	err = e.runCodec(e.readBytes, func() (err error) { body, err = json.Marshal(result); return err })
+	err = e.runCodec(e.readBytes, func() (err error) { body, err = encodeResult(result); return err })
 	e.handler.encodingBytes.Add(-int64(e.readBytes))
 	if e.onEncoded != nil {
 		e.onEncoded()
 	}
 	if err == nil {
-		writeBody(writer, http.StatusOK, append(body, '\n'))
+		writeBody(writer, http.StatusOK, body)
 	}
 	return err
+}
+
+// encodeResult ends with a newline. It escapes nothing for HTML, which would change the text of an embedded document.
+func encodeResult(result any) ([]byte, error) {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(result)
+	return body.Bytes(), err
 }
 
 // addChallenge asks for a user. A browser holds back a reply with the Basic challenge while it prompts for a password,

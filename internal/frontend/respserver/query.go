@@ -54,9 +54,9 @@ func acceptValue(p *argumentParser, keyword string, value *[]byte) bool {
 	return true
 }
 
-func appendQueryReply(buffer []byte, protocol resp.Protocol, call *gateway.Call, withTTL bool) []byte {
+func appendQueryReply(buffer []byte, protocol resp.Protocol, call *gateway.Call, withTTL bool, clusterVersion int) []byte {
 	response, query := call.Response, call.Request.Query
-	response.Next = index.EncodeCursor(response.Next)
+	response.Next = index.EncodeCursor(response.Next, &call.Request, clusterVersion)
 	if !query.IsCount {
 		return appendRangeReply(buffer, protocol, &response, withTTL)
 	}

@@ -50,7 +50,7 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 	case response.Kind == api.KindRange:
 		e.buffer = appendRangeReply(e.buffer, protocol, response, cmd.withTTL)
 	case response.Kind == api.KindQuery:
-		e.buffer = appendQueryReply(e.buffer, protocol, &cmd.call, cmd.withTTL)
+		e.buffer = appendQueryReply(e.buffer, protocol, &cmd.call, cmd.withTTL, cmd.connection.service.GetState().GetClusterVersion())
 	case response.Kind == api.KindOutcome || response.Kind == api.KindCancel:
 		e.buffer = appendOutcomeReply(e.buffer, protocol, cmd.connection.service.GetState(), &cmd.call)
 	case response.Kind == api.KindPosition:
