@@ -82,7 +82,10 @@ func NewRecoveredState(
 	state.DroppedTables = previous.DroppedTables
 	state.Scopes = previous.Scopes
 	state.Users = previous.Users
+	state.PasswordResets = previous.PasswordResets // A directory that is recovered in place may still hold one.
 	state.LastDictionary = previous.LastDictionary
+	// A log that is recovered in place keeps its frames, and the sequence must not fall along it.
+	state.CatalogChangeCount = previous.CatalogChangeCount + 1
 	// Like every new cluster it has the latest cluster version. A backup of any earlier one stays restorable.
 	if err := api.GetRelease().CheckClusterVersion(max(previous.GetClusterVersion(), state.ClusterVersion)); err != nil {
 		return nil, err
@@ -92,6 +95,7 @@ func NewRecoveredState(
 	}
 	state.Epoch = previous.Epoch + 1
 	state.History = previous.History.CutAt(last.Index)
+	state.EarlierSkipEpochs = previous.listSkipEpochs()
 	state.FormerLeaders = previous.FormerLeaders
 	state.keepLeaderNames(previous)
 	state.Losses = previous.Losses

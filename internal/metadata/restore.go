@@ -70,16 +70,23 @@ func (s *State) IsForeign(position api.Position) bool {
 	return epoch != 0 && isOutside && !s.History.Contains(position)
 }
 
+// listSkipEpochs returns the epochs to which this cluster, or one whose data it continues, has skipped. A fork can remove
+// such an epoch from the history, and a merge keep its writes.
+func (s *State) listSkipEpochs() []uint64 {
+	epochs := slices.Clone(s.EarlierSkipEpochs)
+	for _, skip := range s.Skips {
+		epochs = append(epochs, skip.To)
+	}
+	return epochs
+}
+
 // ListForeignEpochs returns the first and the last epoch of each range above afterEpoch in which no write of this
 // cluster's history lies. Another restore of the same backup draws its epochs independently, so no bound that a restore
 // stores can cover them. The last range has no practical end, and a later SkipEpochs moves this cluster into it.
 func (s *State) ListForeignEpochs(afterEpoch uint64) (ranges [][2]uint64) {
-	ownEpochs := []uint64{s.Epoch}
+	ownEpochs := append(s.listSkipEpochs(), s.Epoch)
 	for _, start := range s.History {
 		ownEpochs = append(ownEpochs, start.Epoch)
-	}
-	for _, skip := range s.Skips {
-		ownEpochs = append(ownEpochs, skip.To) // A fork can remove an epoch from the history, and a merge keep its writes.
 	}
 	slices.Sort(ownEpochs)
 	first := afterEpoch + 1

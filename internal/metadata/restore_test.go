@@ -58,3 +58,21 @@ func TestForeignEpochsOmitEveryEpochNearTheClustersOwn(t *testing.T) {
 	}, state.ListForeignEpochs(unit))
 	require.Empty(t, (&State{Epoch: maxExactEpoch}).ListForeignEpochs(maxExactEpoch-1))
 }
+
+// The cluster was restored, and then restarted twice. A fork has removed the epoch between, and a merge has kept its writes.
+func TestSecondRestoreDoesNotReportAMergedEpochAsForeign(t *testing.T) {
+	const unit = 1000 * foreignEpochDistance
+	const mergedEpoch = 3 * unit
+	members := []Member{{Name: "a1", Group: "a"}}
+	state, err := NewState("first", members, nil, nil)
+	require.NoError(t, err)
+	state.Epoch, state.History = 5*unit, History{{Epoch: 1, FirstIndex: 1}, {2 * unit, 11, 0}, {5 * unit, 21, 0}}
+	state.Skips = []SkipEpochs{{From: 2*unit + 1, To: mergedEpoch}, {From: mergedEpoch + 1, To: 5 * unit}}
+	for range 2 {
+		state, err = NewRecoveredState("next", members, "a1", state, api.Position{Epoch: 5 * unit, Index: 30})
+		require.NoError(t, err)
+		for _, epochs := range state.ListForeignEpochs(unit) {
+			require.False(t, epochs[0] <= mergedEpoch && mergedEpoch <= epochs[1], epochs)
+		}
+	}
+}

@@ -112,6 +112,10 @@ type State struct {
 	ExaminedEpoch uint64 `json:",omitempty"`
 	// Skips holds, in ascending order, every SkipEpochs since this cluster was formed or restored. Adjacent ones are joined.
 	Skips []SkipEpochs `json:",omitempty"`
+	// EarlierSkipEpochs holds each SkipEpochs.To of the clusters whose data a restore or a recovery has given to this one.
+	EarlierSkipEpochs []uint64 `json:",omitempty"`
+	// InheritedLog describes the log of those clusters, of which a restored node has no frame.
+	InheritedLog LogSummary `json:",omitzero"`
 }
 
 // Member is a data node or a witness.

@@ -7,8 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage/archive"
 )
 
@@ -36,8 +38,8 @@ type archiveReader struct {
 	segments []*archive.Segment
 }
 
-// loadSegment returns the segment of cluster clusterID that holds index.
-func (r *archiveReader) loadSegment(ctx context.Context, clusterID string, index uint64) (*archive.Segment, error) {
+// loadSegment returns the segment that holds index. It is of the cluster of state, or of one from which that was restored.
+func (r *archiveReader) loadSegment(ctx context.Context, state *metadata.State, index uint64) (*archive.Segment, error) {
 	if segment := r.findSegment(index); segment != nil {
 		return segment, nil
 	}
@@ -55,8 +57,9 @@ func (r *archiveReader) loadSegment(ctx context.Context, clusterID string, index
 	if err != nil {
 		return nil, err
 	}
-	if segment.ClusterID != clusterID {
-		return nil, fmt.Errorf("%w: its ID is %q, expected %q", archive.ErrOtherCluster, segment.ClusterID, clusterID)
+	first := api.Position{Epoch: segment.Frames[0].Epoch, Index: segment.Frames[0].FirstIndex}
+	if segment.ClusterID != state.ClusterID && (!metadata.IsDrawnEpoch(first.Epoch) || !state.History.Contains(first)) {
+		return nil, fmt.Errorf("%w: its ID is %q, expected %q", archive.ErrOtherCluster, segment.ClusterID, state.ClusterID)
 	}
 	r.addSegment(segment)
 	return segment, nil

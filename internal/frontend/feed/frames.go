@@ -70,7 +70,7 @@ func (f *Feed) readChunk(index uint64, indexTier tier) ([]*chunk, error) {
 // loadArchivedChunk returns logErr if the archive lacks index. The cache does not get the chunk, because position 0:0
 // stands for the start of the log.
 func (f *Feed) loadArchivedChunk(ctx context.Context, index uint64, logErr error) ([]*chunk, error) {
-	segment, err := f.archiveReader.loadSegment(ctx, f.cluster.GetState().ClusterID, index)
+	segment, err := f.archiveReader.loadSegment(ctx, f.cluster.GetState(), index)
 	if errors.Is(err, archive.ErrGap) {
 		return nil, logErr
 	}
@@ -80,7 +80,7 @@ func (f *Feed) loadArchivedChunk(ctx context.Context, index uint64, logErr error
 	appliedIndex, history := f.store.GetApplied().Index, f.cluster.GetState().History
 	frames := logentry.CutUnapplied(listArchivedFrames(segment, index), appliedIndex, history.Contains)
 	if len(frames) == 0 {
-		return nil, nil
+		return nil, logErr // The archive has continued with another history.
 	}
 	return f.loadInSlot(ctx, func() ([]*chunk, error) {
 		read, err := newChunk(frames, segment, tierBacklog)

@@ -54,7 +54,7 @@ func (h catalogHistory) deriveState(
 	offset := h.findInForce(logged.GetNextTable(), live, precedesPoint)
 	state, latest := *h[offset].State, h.getLatest()
 	state.Epoch = latest.Epoch
-	state.History = latest.History
+	state.History, state.Skips = latest.History, latest.Skips
 	state.NextTable = max(latest.NextTable, logged.GetNextTable())
 	state.LastDictionary = latest.LastDictionary
 	isLater := func(loss metadata.Loss) bool { return loss.Epoch >= logged.GetApplied().Epoch }

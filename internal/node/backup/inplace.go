@@ -120,6 +120,7 @@ func (r *Recovery) ConvertInPlace(ctx context.Context, members []metadata.Member
 		err = r.fillStore(ctx, holder.store, old)
 	}
 	if err == nil {
+		r.log = old.InheritedLog // The holder keeps the log that follows it.
 		err = errors.Join(holder.store.Flush(), r.deriveState(old, target))
 	}
 	// The holder changes last. Until then, a repeated command finds every survivor in the old cluster.

@@ -260,3 +260,18 @@ func TestRehearsalOnCopiesLeavesTheSeparateLogsOfTheSurvivors(t *testing.T) {
 		require.True(t, (&datadir.Directory{Path: path}).HasSeparateLog(), "an owner keeps its log in its log directory")
 	}
 }
+
+func TestCatalogSequenceDoesNotFallAlongARecoveredLog(t *testing.T) {
+	t.Parallel()
+	const loggedSequence = 20
+	for _, changeCount := range []uint64{loggedSequence - 5, loggedSequence - 1} { // The control state can lag the log.
+		state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, nil, nil)
+		require.NoError(t, err)
+		state.History, state.CatalogChangeCount = metadata.History{{Epoch: 1, FirstIndex: 1}}, changeCount
+		header := logentry.Header{Epoch: 1, FirstIndex: 1, CatalogSequence: loggedSequence}
+		frame := logentry.EncodeFrame(header, []*logentry.Entry{{Kind: logentry.KindNoop}}, logentry.CompressionNone)
+		recovery, _, err := convertInPlace(t.Context(), t, writeSurvivor(t, state, "b1", appendFrames(frame)))
+		require.NoError(t, err)
+		require.EqualValues(t, loggedSequence+1, recovery.State.GetCatalogSequence())
+	}
+}

@@ -95,6 +95,7 @@ func (r *Recovery) planLosses() error {
 	}
 	r.LacksCatalog = r.State.GetCatalogSequence() < sequence || r.State.NextTable < logged.NextTable
 	r.State = new(*r.State)
+	r.State.CatalogChangeCount = max(r.State.CatalogChangeCount+1, sequence) - 1
 	_, hasEpoch := r.State.History.FindEnd(r.Position.Epoch)
 	mayLackFailover := r.State.NextTable < logged.NextTable && !hasEpoch
 	r.UndefinedTables = r.State.AdoptLoggedTables(logged.NextTable, logged.Live)
@@ -126,6 +127,9 @@ func (r *Recovery) readLoggedCatalog() (_ *logentry.Catalog, sequence uint64, _ 
 	data := r.holder.store
 	logged := &logentry.Catalog{NextTable: data.GetNextTable(), Live: listLiveTables(data)}
 	logged.Fenced = slices.DeleteFunc(slices.Clone(logged.Live), func(id api.TableID) bool { return !data.IsFenced(id) })
+	if frames, err := r.holder.log.Read(r.unapplied.afterIndex, 1); err == nil && len(frames) > 0 {
+		sequence = frames[0].CatalogSequence // The log may have been trimmed up to the store, or lack a frame that it has.
+	}
 	err := r.unapplied.visitFrames(context.Background(), func(frame *logentry.Frame) error {
 		entries, err := frame.DecodeEntries()
 		for i := range entries {
@@ -216,6 +220,7 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 		if err == nil {
 			err = r.fillStore(ctx, data, old)
 		}
+		r.log = r.holder.summarizeLog(ctx, old).Extend(old, data.GetApplied(), data.GetLastWriteIndex)
 		return errors.Join(err, r.deriveState(old, target))
 	})
 	return errors.Join(err, checkpoint.Close())

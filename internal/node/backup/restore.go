@@ -40,6 +40,7 @@ func Restore(ctx context.Context, location string, target *Target) (*Result, err
 		if err := in.loadState(ctx, data, result); err != nil {
 			return err
 		}
+		result.log = in.manifest.Log.Extend(result.State, data.GetApplied(), data.GetLastWriteIndex)
 		return result.deriveState(result.State, target)
 	})
 }

@@ -58,6 +58,8 @@ type Description struct {
 	State *metadata.State `json:"state"`
 	// Suspended is nil if the node or the command was of release 0.2.0 or earlier.
 	Suspended *SuspendedWrites `json:"suspended,omitempty"`
+	// Log is zero if the node or the command was of release 0.5.0 or earlier.
+	Log metadata.LogSummary `json:"log,omitzero"`
 	// CountsScannedBytes says that the node knows ChunkRequest.NeedsScannedBytes, unlike one of release 0.3.0. It is
 	// false in a manifest.
 	CountsScannedBytes bool `json:"counts_scanned_bytes,omitempty"`
@@ -144,6 +146,8 @@ func (s *Source) OpenSnapshot(request BeginRequest, getState func() (*metadata.S
 func (o *openSnapshot) describeContents(data *kvstore.Store) (err error) {
 	id := rand.Uint64N(1 << 53) // It is exact in any JSON decoder.
 	o.description.Checkpoint = storage.Manifest{ID: id, Applied: o.snapshot.Position}
+	state := o.description.State
+	o.description.Log = state.InheritedLog.Extend(state, o.snapshot.Position, data.GetLastWriteIndex)
 	if o.description.Suspended, err = describeSuspended(o.snapshot); err != nil {
 		return err
 	}

@@ -75,6 +75,8 @@ type Result struct {
 	Undecided []UndecidedWrite
 	// Replay is nil unless an archive was replayed.
 	Replay *ReplaySummary
+	// log describes what the new cluster's store has applied.
+	log metadata.LogSummary
 	// archive is the replayed one, or nil.
 	archive *archive.Archive
 	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
@@ -157,7 +159,7 @@ func (r *Result) deriveState(old *metadata.State, target *Target) (err error) {
 	if err != nil {
 		return err
 	}
-	r.State.ExaminedEpoch = r.mergeEpoch
+	r.State.ExaminedEpoch, r.State.InheritedLog = r.mergeEpoch, r.log
 	return nil
 }
 

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tervola/quorate/internal/api"
@@ -9,8 +11,8 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// UndecidedWrite is a write that a recovery has committed, although no survivor shows that it met a step of its scope.
-// It may have been acknowledged, or have been aborted by a record that is lost.
+// UndecidedWrite is a write that a recovery has committed, although no survivor proves its commit.
+// It may have been acknowledged, or have been aborted by a record or a failover that no survivor has.
 type UndecidedWrite struct {
 	Position api.Position `json:"position"`
 	Rows     []RowName    `json:"rows"`
@@ -44,35 +46,37 @@ func (r *Recovery) addUndecided(position api.Position, entry *logentry.Entry) {
 	}
 }
 
-// newTailExaminer returns the function that adds the undecided writes of a frame of the holder's log. aborted holds
-// the entries that are skipped. A later epoch's leader has resolved the writes that it inherited.
-func (r *Recovery) newTailExaminer(old *metadata.State, aborted []uint64) func(*logentry.Frame) error {
-	var commitIndex uint64
-	isAtEpochEnd := r.isAtEpochEnd(old.History)
-	isResolved := map[uint64]bool{}
-	for _, index := range aborted {
-		isResolved[index] = true
+// findCommitIndex returns the highest index up to which a survivor proves the fate of every entry. Nothing else in the log
+// does: a decision may never have left its leader, and the leader of a later epoch may never have served.
+func (r *Recovery) findCommitIndex(history metadata.History) (commitIndex uint64) {
+	for _, s := range r.survivors {
+		if s.store != nil && history.Contains(s.store.GetApplied()) {
+			commitIndex = max(commitIndex, s.store.GetApplied().Index)
+		}
 	}
 	for _, header := range r.holder.logState.Headers {
 		if header.LastIndex <= r.Position.Index {
 			commitIndex = max(commitIndex, header.CommitIndex)
-			for _, index := range header.Decided {
-				isResolved[index] = true
-			}
 		}
 	}
+	return commitIndex
+}
+
+// newTailExaminer returns the function that adds the undecided writes of a frame of the holder's log. aborted holds
+// the entries that are skipped, in ascending order.
+func (r *Recovery) newTailExaminer(old *metadata.State, aborted []uint64) func(*logentry.Frame) error {
+	commitIndex := r.findCommitIndex(old.History)
 	return func(frame *logentry.Frame) error {
 		if frame.LastIndex <= commitIndex {
 			return nil
 		}
 		entries, err := frame.DecodeEntries()
-		isInherited := isAtEpochEnd || frame.Epoch < r.Position.Epoch
 		for offset := range entries {
-			entry, index := &entries[offset], frame.FirstIndex+uint64(offset)
-			if entry.Kind == logentry.KindWrite && index > commitIndex && !isResolved[index] &&
-				(!isInherited || (entry.NeedsDecision && old.FindFence(frame.Epoch) != nil)) {
-				r.addUndecided(api.Position{Epoch: frame.Epoch, Index: index}, entry)
+			entry, position := &entries[offset], api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(offset)}
+			if _, isSkipped := slices.BinarySearch(aborted, position.Index); isSkipped || position.Index <= commitIndex {
+				continue
 			}
+			r.addUndecided(cmp.Or(entry.Version, position), entry) // A copy has the position of its original.
 		}
 		return err
 	}

@@ -34,7 +34,35 @@ func TestRecoveryNamesTheWritesThatItCommitsWithoutADecision(t *testing.T) {
 	for _, write := range recovery.Undecided {
 		names = append(names, fmt.Sprint(write.Position, " ", write.FormatRows()))
 	}
-	require.ElementsMatch(t, []string{`1:4 t "suspended"`, `1:5 t "open\n"`}, names)
+	require.ElementsMatch(t, []string{`1:2 t "decided"`, `1:4 t "suspended"`, `1:5 t "open\n"`}, names)
+}
+
+// A later failover, which no survivor knows, may have discarded what the second leader inherited.
+func TestRecoveryNamesAWriteThatALeaderInheritedButNeverCommitted(t *testing.T) {
+	t.Parallel()
+	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
+	require.NoError(t, err)
+	state.Epoch = 2
+	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 2}}
+	newFirstFrame := func(commitIndex uint64) logentry.Frame {
+		header := logentry.Header{Epoch: 2, FirstIndex: 2, CommitIndex: commitIndex}
+		return logentry.EncodeFrame(header, []*logentry.Entry{{Kind: logentry.KindNoop}}, logentry.CompressionNone)
+	}
+	inherited := newFrame(1, 1, "inherited")
+	for name, test := range map[string]struct {
+		frames        []logentry.Frame
+		expectedCount int
+	}{
+		"elected":   {[]logentry.Frame{inherited}, 1},
+		"started":   {[]logentry.Frame{inherited, newFirstFrame(0)}, 1},
+		"committed": {[]logentry.Frame{inherited, newFirstFrame(1)}, 0},
+	} {
+		recovery, err := OpenRecovery([]string{writeSurvivor(t, state, "b1", appendFrames(test.frames...))})
+		require.NoError(t, err)
+		target := &Target{Members: state.Members, Name: "b1", Directory: t.TempDir()}
+		require.NoError(t, errors.Join(recovery.CreateCluster(t.Context(), target), recovery.Close()))
+		require.Len(t, recovery.Undecided, test.expectedCount, name)
+	}
 }
 
 // The write's decision may be behind the fence, so the failover has not aborted it.

@@ -1,0 +1,21 @@
+# F915: a restore told even caught-up consumers to reload the tables
+
+**Found by** a model-written test.
+
+**How it showed.** A named consumer had acknowledged every change. After a backup and a restore it got `ERR ... reload the tables`. If the node's `archive` still named the old archive, it got `REFUSED` forever.
+
+**Cause.** A restored node has no log before the restored position, and a cursor always precedes that: saving it is itself a write. The feed could not know that no change lay between. It also refused every archive with another cluster ID.
+
+**Fix.** A backup records the index of each table's last write, a replay continues those, and `recover` reads them from the log. The new cluster keeps them in `State.InheritedLog`. The feed moves a cursor that has reached
+its table's index to the restored position, whether it is named or not. For a cursor that is behind, the feed reads the old cluster's archive as far as that is in its history.
+
+| Option | Against |
+|---|---|
+| Move the saved cursors at the restore | It needs the same indexes, and does nothing for a cursor that a client keeps |
+| Put the log since the oldest cursor into the backup | It would hold deleted rows, which no later backup may |
+| Derive the indexes from the rows' versions | A delete leaves no row |
+
+**What remains.** A store does not know of the writes before its node's start. So a consumer also needs the old archive if it has saved no cursor since the start of the node that served the backup, or if 0.5.0 took the backup.
+A consumer that is behind and has no archive must reload, because its changes are gone.
+
+**Tests.** `TestOnlyAConsumerThatHasEveryChangeContinuesInANewCluster` and `TestRestoredClusterServesChangesFromTheArchiveOfTheOldOne` in `internal/node`.
