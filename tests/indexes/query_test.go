@@ -123,7 +123,7 @@ func TestQueryThroughHTTPAndTheCommandLine(t *testing.T) {
 	c.requireFailure("already exists", "index", "create", table, "by_status", "--field", "/other")
 
 	for body, expected := range map[string]string{
-		`"eq":["HELD"],"fields":["/price"],"limit":1`: `^\{"rows":\[\{"key":"b0","value":\{"/price":0.10\},.*"next":"[\w-]+"`,
+		`"eq":["HELD"],"fields":["/price"],"limit":1`: `^\{"rows":\[\{"key":"b0","value":\{"/price":0.10\},.*"next":"[\w.-]+"`,
 		`"eq":[null],"as_json":true,"stale_ms":1000`:  `"value":\{"price":"unknown",.*"next":null`,
 		`"ge":"A","count":true,"sum":"/price"`:        `^\{"count":2,"sum":0.30,"next":null,"in_doubt":false\}`,
 		`"count":true`:                                `^\{"count":3,"sum":null,`,
