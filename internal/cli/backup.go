@@ -56,6 +56,7 @@ type backupCreateCommand struct {
 	Output string          `required:"" placeholder:"LOCATION" help:"A directory or s3://BUCKET/PREFIX that is empty, or holds an interrupted backup."`
 	Base   string          `placeholder:"LOCATION" help:"Omit the rows that are unchanged since this backup, which must have the same parent directory."`
 	Rate   config.ByteSize `default:"100MB" help:"Bytes of the store that the node reads per second; 0 for no limit."`
+	Resume bool            `help:"Continue an interrupted backup at its own position, without the writes since it began."`
 	RecipientFlag
 	ClientFlags
 }
@@ -78,7 +79,7 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	progress := output.NewStepProgress()
 	options := &backup.CreateOptions{
 		Base: c.Base, BytesPerSecond: int64(c.Rate), Progress: progress.BeginStep,
-		Mounts: objectstore.NewMountRecords(slog.Default()), Recipients: recipients,
+		Mounts: objectstore.NewMountRecords(slog.Default()), Recipients: recipients, AcceptsOutdated: c.Resume,
 	}
 	manifest, err := backup.Create(ctx, runAdmin, c.Output, options)
 	progress.FinishStep()
@@ -197,7 +198,7 @@ func (c *RecoverCommand) Run(ctx context.Context) (err error) {
 	if c.Yes && (c.InPlace || c.Join.ClusterID != "") {
 		recovery, err = backup.OpenInPlace(c.From, cluster.Tuning.GetStoreOptions())
 	} else {
-		recovery, err = backup.OpenRecovery(c.From)
+		recovery, err = backup.OpenRecoveryWith(c.From, cluster.Tuning.GetStoreOptions())
 	}
 	if err != nil {
 		return err

@@ -110,9 +110,10 @@ func (c *ExportCommand) exportRows(
 		if err != nil {
 			return jsonl.ExportResult{}, err
 		}
+		tuning := config.NewDefaultTuning()
 		return jsonl.Extract(ctx, writer, backup.ExtractOptions{
 			Backup: c.Input, Point: backup.Point(c.PointFlags), Tables: c.Tables, WorkDirectory: c.WorkDir, Progress: beginStep,
-			Identities: identities,
+			Identities: identities, Store: tuning.GetStoreOptions(),
 		})
 	}
 	connected, err := c.connectClient(ctx)

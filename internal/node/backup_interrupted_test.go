@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -29,7 +30,12 @@ func TestBackupResumesWithoutItsChecksums(t *testing.T) {
 		}, s.getPath(name), nil)
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(s.getPath(name+"/SHA256SUMS")))
-		require.Equal(t, isSnapshotOpen, s.addBackup(name, "").Checkpoint.ID == first.Checkpoint.ID)
+		s.requireSuccess("PUT", "bookings", name, "v")
+		second, err := backup.Create(t.Context(), connected.RunAdminOperation, s.getPath(name),
+			&backup.CreateOptions{AcceptsOutdated: true})
+		require.NoError(t, err)
+		require.Equal(t, isSnapshotOpen, second.Checkpoint.ID == first.Checkpoint.ID)
+		require.Equal(t, isSnapshotOpen, second.IsResumed)
 		_, err = backup.Verify(t.Context(), s.getPath(name), "", nil)
 		require.NoError(t, err)
 	}
@@ -108,4 +114,36 @@ func TestBackupFailsIfItsFileSystemIsUnmountedBeforeTheFirstPart(t *testing.T) {
 	}, s.getPath("daily/monday"), nil)
 	require.ErrorContains(t, err, "has been replaced")
 	require.NoFileExists(t, s.getPath("daily/monday/SHA256SUMS"))
+}
+
+// The repetitions outnumber the snapshots that a node keeps.
+func TestRepeatedBackupHasEveryAcknowledgedChange(t *testing.T) {
+	t.Parallel()
+	for _, isEarlierRelease := range []bool{false, true} {
+		s := startBackupSet(t)
+		connected := s.connectClient()
+		interruptBackup := func() *backup.Manifest {
+			manifest, err := backup.Create(t.Context(), func(ctx context.Context, operation string, argument any) ([]byte, error) {
+				if _, err := os.Stat(s.getPath("monday/SHA256SUMS")); operation == api.AdminBackupEnd && err == nil {
+					return nil, nil
+				}
+				reply, err := connected.RunAdminOperation(ctx, operation, argument)
+				if request, isBegin := argument.(backup.BeginRequest); isBegin && isEarlierRelease {
+					require.False(t, request.NeedsCurrent)
+					reply = regexp.MustCompile(`"log":`).ReplaceAll(reply, []byte(`"unknown":`))
+				}
+				return reply, err
+			}, s.getPath("monday"), nil)
+			require.NoError(t, err)
+			require.NoError(t, os.Remove(s.getPath("monday/SHA256SUMS")))
+			return manifest
+		}
+		interruptBackup()
+		for index := range 3 {
+			position := parsePosition(t, s.writeRows(index, index+1, "all"))
+			require.False(t, interruptBackup().Checkpoint.Applied.Less(position))
+			s.requireSuccess("ADMIN", "scope.create", fmt.Sprintf(`{"name": "scope%d", "text": "ALL CLUSTER"}`, index))
+			require.NotNil(t, interruptBackup().State.FindScope(fmt.Sprint("scope", index)))
+		}
+	}
 }

@@ -18,6 +18,10 @@ func (c *Console) PrintBackup(manifest *backup.Manifest) error {
 		"position": checkpoint.Applied, "bytes": checkpoint.GetSize(), "fence_count": len(state.Fences),
 	}
 	result["time"] = manifest.GetTime()
+	if manifest.IsResumed {
+		result["resumed"] = true
+		c.printNote("Note: resumed an interrupted backup, which has the writes up to %s.", formatLogTime(manifest.GetTime()))
+	}
 	if manifest.Base != nil {
 		result["base"] = manifest.Base.Name
 	}

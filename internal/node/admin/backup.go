@@ -18,8 +18,10 @@ func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, er
 	if err := archive.CheckRelease(request.Release, before.GetClusterVersion()); err != nil {
 		return nil, err
 	}
-	if description := source.FindResumable(request); description != nil {
-		return description, nil
+	if !request.NeedsCurrent {
+		if description := source.FindResumable(request, before); description != nil {
+			return description, nil
+		}
 	}
 	leader, err := c.fetchLeaderStatus(leaderApplyTimeout)
 	if err != nil {
@@ -31,6 +33,9 @@ func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, er
 		return nil, api.Errorf(api.CodeRefused,
 			"node %s has applied index %d, but a backup needs index %d; retry, or use another node",
 			c.GetName(), source.Store.GetApplied().Index, leader.LastIndex)
+	}
+	if description := source.FindResumable(request, c.GetState()); description != nil {
+		return description, nil
 	}
 	return source.OpenSnapshot(request, func() (*metadata.State, error) {
 		// The catalog must have every table ID that the snapshot uses, but the control state can lag the log.

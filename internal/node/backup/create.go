@@ -27,6 +27,8 @@ import (
 type CreateOptions struct {
 	// Base, if not empty, is the location of an earlier backup, whose unchanged rows the new one omits.
 	Base string
+	// AcceptsOutdated continues an interrupted backup even if the cluster has changed since that began.
+	AcceptsOutdated bool
 	// BytesPerSecond, if not 0, limits how fast the node reads its store.
 	BytesPerSecond int64
 	Progress       ProgressFunc
@@ -40,8 +42,8 @@ type CreateOptions struct {
 
 // Create writes a backup to location, which must be empty or hold an interrupted backup. runAdmin must always reach the
 // same node, and options may be nil. The backup is the state at one position, and includes every write acknowledged
-// before it first began, except those behind a fence. It holds no deleted row, and no dictionary that a table's setting
-// excludes.
+// before the call, except those behind a fence; with options.AcceptsOutdated, before the interrupted one. It holds no
+// deleted row, and no dictionary that a table's setting excludes.
 func Create(
 	ctx context.Context, runAdmin archive.AdminFunc, location string, options *CreateOptions,
 ) (*Manifest, error) {
@@ -66,7 +68,7 @@ func Create(
 	if err != nil {
 		return nil, err
 	}
-	m, err := d.beginSnapshot(ctx, base, cmp.Or(options.Release, api.GetRelease()))
+	m, err := d.beginSnapshot(ctx, base, options)
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +82,8 @@ func Create(
 	if errors.Is(err, errBaseUnusable) {
 		err = fmt.Errorf("%w\nrepeat the command with another --base or none, or delete %s", err, store)
 	} else if err != nil && d.hasStoredPart.Load() {
-		return nil, fmt.Errorf("%w\nrepeat the command within %s to resume the backup, or delete %s", err, resumeTimeout,
-			store)
+		return nil, fmt.Errorf("%w\nrepeat the command with --resume within %s to resume the backup, or delete %s", err,
+			resumeTimeout, store)
 	}
 	endContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
@@ -223,9 +225,9 @@ func (b *storedBackup) checkIncrement(m *Manifest) error {
 }
 
 // beginSnapshot opens a snapshot on the node, or finds the one of d.storedParts. base may be nil.
-func (d *download) beginSnapshot(ctx context.Context, base *storedBackup, release api.Release) (*Manifest, error) {
+func (d *download) beginSnapshot(ctx context.Context, base *storedBackup, options *CreateOptions) (*Manifest, error) {
 	m := &Manifest{FormatVersion: formatVersion, CreatedAt: time.Now().UTC()}
-	request := BeginRequest{FormatVersion: formatVersion, Release: release}
+	request := BeginRequest{FormatVersion: formatVersion, Release: cmp.Or(options.Release, api.GetRelease())}
 	if base != nil {
 		request.Base = base.Checkpoint.Applied
 		m.Base = &BaseReference{base.store.GetBaseName(), request.Base}
@@ -234,20 +236,37 @@ func (d *download) beginSnapshot(ctx context.Context, base *storedBackup, releas
 		request.ResumeIDs = append(request.ResumeIDs, part.snapshotID)
 	}
 	request.ResumeIDs = slices.Compact(request.ResumeIDs)
-	reply, err := d.runAdmin(ctx, api.AdminBackupBegin, request)
+	var err error
+	m.Description, err = d.fetchDescription(ctx, request)
+	if err == nil && slices.Contains(request.ResumeIDs, m.Checkpoint.ID) && !options.AcceptsOutdated {
+		if request.NeedsCurrent = m.Log.End.Index > 0; !request.NeedsCurrent { // A node of release 0.5.0 cannot tell.
+			request.ResumeIDs = nil
+			_, _ = d.runAdmin(ctx, api.AdminBackupEnd, ChunkRequest{ID: m.Checkpoint.ID}) // Otherwise a timeout ends it.
+		}
+		m.Description, err = d.fetchDescription(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(reply, &m.Description); err != nil {
-		return nil, fmt.Errorf("invalid reply to %s: %w", api.AdminBackupBegin, err)
-	}
+	m.IsResumed = slices.Contains(request.ResumeIDs, m.Checkpoint.ID)
 	d.snapshotID, d.purger = m.Checkpoint.ID, storedvalue.NewPurger(m.State)
-	d.hasStoredPart.Store(slices.Contains(request.ResumeIDs, d.snapshotID))
+	d.hasStoredPart.Store(m.IsResumed)
 	m.State = d.purger.State
 	d.hasScannedBytes, m.CountsScannedBytes = m.CountsScannedBytes, false
 	d.resumeIdentity, err = parseResumeIdentity(m.ResumeIdentity)
 	m.ResumeIdentity = ""
 	return m, err
+}
+
+func (d *download) fetchDescription(ctx context.Context, request BeginRequest) (description Description, _ error) {
+	reply, err := d.runAdmin(ctx, api.AdminBackupBegin, request)
+	if err != nil {
+		return description, err
+	}
+	if err := json.Unmarshal(reply, &description); err != nil {
+		return description, fmt.Errorf("invalid reply to %s: %w", api.AdminBackupBegin, err)
+	}
+	return description, nil
 }
 
 func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {

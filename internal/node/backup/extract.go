@@ -27,7 +27,9 @@ type ExtractOptions struct {
 	Tables []string
 	// WorkDirectory receives a temporary store with those tables. The default is os.TempDir.
 	WorkDirectory string
-	Progress      ProgressFunc
+	// Store sizes that store's caches and buffers.
+	Store    kvstore.Options
+	Progress ProgressFunc
 }
 
 // RowVisitor receives a row with its decompressed value. The slices are valid only during the call.
@@ -48,7 +50,7 @@ func ExtractRows(ctx context.Context, options ExtractOptions, visit RowVisitor) 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	data, err := kvstore.Open(directory, kvstore.Options{})
+	data, err := kvstore.Open(directory, options.Store)
 	if err != nil {
 		return nil, err
 	}

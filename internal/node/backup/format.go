@@ -47,6 +47,8 @@ type Manifest struct {
 	// Base is nil for a full backup.
 	Base *BaseReference `json:"base,omitempty"`
 	Description
+	// IsResumed says that Create has continued the snapshot of an interrupted run.
+	IsResumed bool `json:"-"`
 	// Encrypted, unless nil, holds the whole manifest, of which the other fields are then a summary.
 	Encrypted *encryption.Envelope `json:"encrypted,omitempty"`
 }

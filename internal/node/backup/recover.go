@@ -37,7 +37,12 @@ type Recovery struct {
 
 // OpenRecovery locks and examines the data directories at paths. It changes none of their data.
 func OpenRecovery(paths []string) (*Recovery, error) {
-	return openRecovery(paths, survivor{})
+	return OpenRecoveryWith(paths, kvstore.Options{})
+}
+
+// OpenRecoveryWith is OpenRecovery with the options of each survivor's store.
+func OpenRecoveryWith(paths []string, options kvstore.Options) (*Recovery, error) {
+	return openRecovery(paths, survivor{storeOptions: options})
 }
 
 // OpenInPlace is OpenRecovery for JoinCluster, and for ConvertInPlace, which needs the options of Target.Store. A directory

@@ -43,6 +43,8 @@ type BeginRequest struct {
 	Base api.Position `json:"base,omitzero"`
 	// ResumeIDs names snapshots of interrupted backups. If one with the same Base is still open, it is the result.
 	ResumeIDs []uint64 `json:"resume_ids,omitempty"`
+	// NeedsCurrent excludes a snapshot that lacks an acknowledged write. Only a node that sets Description.Log accepts it.
+	NeedsCurrent bool `json:"needs_current,omitempty"`
 	// Release is the command's. See archive.CheckRelease.
 	Release api.Release `json:"release,omitzero"`
 }
@@ -107,12 +109,23 @@ func NewSource(data *kvstore.Store, budget *diskio.Budget) *Source {
 	return &Source{Store: data, budget: budget, open: map[uint64]*openSnapshot{}}
 }
 
-// FindResumable returns the description of the snapshot that request can continue, or nil.
-func (s *Source) FindResumable(request BeginRequest) *Description {
+// FindResumable returns the description of the snapshot that request can continue, or nil. With request.NeedsCurrent,
+// the store and state must have every acknowledged change.
+func (s *Source) FindResumable(request BeginRequest, state *metadata.State) *Description {
 	for _, id := range request.ResumeIDs {
-		if open := s.useSnapshot(id); open != nil && open.base == request.Base {
-			return &open.description
+		open := s.useSnapshot(id)
+		if open == nil || open.base != request.Base {
+			continue
 		}
+		described := &open.description
+		isCurrent := state.Version-state.GrantUpdateCount <= described.State.Version &&
+			s.Store.GetLastWriteIndex(nil) <= described.Checkpoint.Applied.Index
+		if isCurrent || !request.NeedsCurrent {
+			return described
+		}
+		s.mutex.Lock()
+		open.usedAt = time.Time{} // The next snapshot can take its slot, unless another command still reads it.
+		s.mutex.Unlock()
 	}
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/moby/sys/mountinfo"
 )
@@ -38,7 +40,26 @@ func NewMountRecords(logger *slog.Logger) *MountRecords {
 		}
 		stateDirectory = filepath.Join("/", home, ".local", "state")
 	}
-	return &MountRecords{filepath.Join(stateDirectory, "quorate", "output-mounts"), mountinfo.Mounted, logger}
+	return &MountRecords{filepath.Join(stateDirectory, "quorate", "output-mounts"), isMountPoint, logger}
+}
+
+// isMountPoint ignores a mount that shows what path would show without it. systemd makes one for each ReadWritePaths=.
+func isMountPoint(path string) (bool, error) {
+	if isMounted, err := mountinfo.Mounted(path); !isMounted {
+		return false, err
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.ParentsFilter(path))
+	return hasOtherContents(path, mounts), err
+}
+
+// hasOtherContents reports whether one of mounts at path differs from its parent there. It takes those at or above path.
+func hasOtherContents(path string, mounts []*mountinfo.Info) bool {
+	return slices.ContainsFunc(mounts, func(mount *mountinfo.Info) bool {
+		return mount.Mountpoint == path && !slices.ContainsFunc(mounts, func(parent *mountinfo.Info) bool {
+			return parent.ID == mount.Parent && parent != mount && parent.Major == mount.Major && parent.Minor == mount.Minor &&
+				mount.Root == filepath.Join(parent.Root, strings.TrimPrefix(path, parent.Mountpoint))
+		})
+	})
 }
 
 // CheckMount records the nearest mount point at or above output. It fails with ErrNotMounted if an earlier call has

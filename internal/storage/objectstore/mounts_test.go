@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
 )
 
@@ -76,4 +77,30 @@ func TestUnusableStateDirectoryOnlyWarns(t *testing.T) {
 	f.mountPoints["disk"] = true
 	require.NoError(t, f.checkOutput("disk"))
 	require.Contains(t, f.log.String(), "XDG_STATE_HOME")
+}
+
+func TestBindMountOntoItselfIsNoMountPoint(t *testing.T) {
+	const path = "/srv/backups"
+	above := []*mountinfo.Info{
+		{ID: 1, Minor: 1, Root: "/", Mountpoint: "/"}, {ID: 2, Parent: 1, Minor: 2, Root: "/@srv", Mountpoint: "/srv"},
+	}
+	for name, test := range map[string]struct {
+		mounts   []*mountinfo.Info
+		expected bool
+	}{
+		"onto itself": {[]*mountinfo.Info{{ID: 3, Parent: 2, Minor: 2, Root: "/@srv/backups"}}, false},
+		"twice onto itself": {[]*mountinfo.Info{
+			{ID: 3, Parent: 2, Minor: 2, Root: "/@srv/backups"}, {ID: 4, Parent: 3, Minor: 2, Root: "/@srv/backups"},
+		}, false},
+		"another directory": {[]*mountinfo.Info{{ID: 3, Parent: 2, Minor: 2, Root: "/@srv/volume"}}, true},
+		"another device":    {[]*mountinfo.Info{{ID: 3, Parent: 2, Minor: 3, Root: "/@srv/backups"}}, true},
+		"a volume onto itself": {[]*mountinfo.Info{
+			{ID: 3, Parent: 2, Minor: 3, Root: "/"}, {ID: 4, Parent: 3, Minor: 3, Root: "/"},
+		}, true},
+	} {
+		for _, mount := range test.mounts {
+			mount.Mountpoint = path
+		}
+		require.Equal(t, test.expected, hasOtherContents(path, append(test.mounts, above...)), name)
+	}
 }
