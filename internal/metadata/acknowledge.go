@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -50,4 +51,13 @@ func (s *State) finishAcknowledgement(epoch uint64) error {
 	}
 	loss.IsAcknowledged, loss.IsWarningDeferred = true, false
 	return nil
+}
+
+// finishAcknowledgements returns a copy of losses for a new cluster, to which no gateway of theirs reports.
+func finishAcknowledgements(losses []Loss) []Loss {
+	losses = slices.Clone(losses)
+	for i := range losses {
+		losses[i].IsAcknowledged, losses[i].IsWarningDeferred = losses[i].IsAcknowledged || losses[i].IsWarningDeferred, false
+	}
+	return losses
 }

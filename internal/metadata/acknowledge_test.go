@@ -33,3 +33,12 @@ func TestDeletionOfTheListMakesAnAcknowledgementFinal(t *testing.T) {
 	require.NoError(t, state.deleteLostWrites(1))
 	require.Equal(t, Loss{Epoch: 1, IsPossible: true, IsAcknowledged: true}, state.Losses[0])
 }
+
+func TestRecoveryMakesAnAcknowledgementFinal(t *testing.T) {
+	previous := newPossibleLossState(api.ClusterVersion6)
+	require.NoError(t, previous.acknowledgeLosses(1))
+	state, err := NewRecoveredState("cluster", []Member{{Name: "a1", Group: "a"}}, "a1", previous, api.Position{})
+	require.NoError(t, err)
+	require.False(t, state.Losses[0].AllowsResubmission() || state.Losses[0].NeedsWarning())
+	require.True(t, previous.Losses[0].IsWarningDeferred)
+}

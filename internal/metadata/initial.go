@@ -98,6 +98,6 @@ func NewRecoveredState(
 	state.EarlierSkipEpochs = previous.listSkipEpochs()
 	state.FormerLeaders = previous.FormerLeaders
 	state.keepLeaderNames(previous)
-	state.Losses = previous.Losses
+	state.Losses = finishAcknowledgements(previous.Losses)
 	return state, nil
 }
