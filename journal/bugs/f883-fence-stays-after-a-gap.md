@@ -9,4 +9,4 @@
 
 **Tried.** With the event `orphan_gap_found` as a further reason to declare destroyed disks, the seed passes every check. That gives the operator more to do in other seeds too, so it awaits a review and a run of many seeds.
 
-**Test.** `TestKnownBugF883AndF884SeedsDoNotRecover`.
+**Test.** `TestKnownBugF883OperatorIgnoresAFenceThatAwaitsADiskAfterAGap`. The seed no longer reaches a gap.

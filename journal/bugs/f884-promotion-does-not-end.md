@@ -10,4 +10,4 @@ But only one disk has failed; the other loss is the product's own repair.
 
 **Not tried.** A diverged node could keep its control records, and set only its log and store aside.
 
-**Test.** `TestKnownBugF883AndF884SeedsDoNotRecover`.
+**Test.** `TestKnownBugF884SeedDoesNotRecover`.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,4 +28,28 @@ func TestWritesAfterADamagedReplicatedFrameAreMerged(t *testing.T) {
 	s.declareLost(holder)
 	s.requireLift()
 	s.requireValue("events", "k2", "1")
+}
+
+// createGapBesideADestroyedDisk leaves a fence under any_two. The orphan log of a1 has a gap, and c3 has lost its disk.
+func (s *scenario) createGapBesideADestroyedDisk() {
+	s.confineLog("a1,a2")
+	s.commitWrite("any_two", newPut("events", "k0", "1"))
+	s.runFor(5 * time.Millisecond)
+	s.confineLog("a1")
+	for _, key := range []string{"k1", "k2", "k3"} {
+		s.startCall("a1", newWrite("any_two", newPut("events", key, "1")))
+		s.runFor(5 * time.Millisecond)
+	}
+	s.killNodes("a1,c3")
+	s.findNode("c3").wipeDisk()
+	s.network.removeAllFaults()
+	s.waitForLeader(2)
+	heal := s.blockChannel("a1", host.ChannelMerge)
+	s.startNodes("a1,c3")
+	log := s.findNode("a1").disk.log
+	s.requireCondition(func() bool { return len(log.orphans[1]) > 2 })
+	log.orphans[1] = slices.Delete(slices.Clone(log.orphans[1]), 1, 2)
+	heal()
+	s.requireCondition(func() bool { return s.eventCounts["orphan_gap_found"] > 0 })
+	s.requireFenceAwaits("c3")
 }
