@@ -92,7 +92,7 @@ func (e *Engine) finishLocalRead(read localRead, response api.Response) {
 func (e *Engine) advanceStaleReads(now host.Time) (deadline host.Time) {
 	s := &e.staleReads
 	for len(s.waiting) > 0 && now-s.waiting[0].arrivedAt >= ageTimeout {
-		s.waiting[0].done(api.Response{}, false)
+		e.endUnansweredRead(now, s.waiting[0])
 		s.waiting[0] = staleRead{}
 		s.waiting = s.waiting[1:]
 	}
@@ -120,6 +120,21 @@ func (e *Engine) advanceStaleReads(now host.Time) (deadline host.Time) {
 		}
 	}
 	return min(deadline, now+ageRetryDelay)
+}
+
+// endUnansweredRead leaves read to the leader. If that is silent too, the rows of an AFTER read are served with the only
+// certain lower bound of a TTL, which is 0.
+func (e *Engine) endUnansweredRead(now host.Time, read staleRead) {
+	if read.response == nil || now-e.view.Time.MeasuredAt < ageTimeout {
+		read.done(api.Response{}, false)
+		return
+	}
+	response := *read.response
+	response.ExpiresAt = min(response.ExpiresAt, response.UnixMillis)
+	for i := range response.Rows {
+		response.Rows[i].ExpiresAt = min(response.Rows[i].ExpiresAt, response.UnixMillis)
+	}
+	read.done(response, true)
 }
 
 func (e *Engine) answerAgeQuery(from api.NodeID, run uint64, query *replication.AgeQuery) {

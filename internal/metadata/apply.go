@@ -213,6 +213,8 @@ func (s *State) applyCommand(c *Command) error {
 		return s.resetPassword(c.ResetPassword)
 	case c.SetTokenKey != "":
 		return s.setTokenKey(c.SetTokenKey)
+	case c.SetSigningKey != nil:
+		return s.setSigningKey(*c.SetSigningKey)
 	case c.DropUser != "":
 		return s.dropUser(c.DropUser)
 	case c.AddMember != nil:

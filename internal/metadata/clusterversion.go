@@ -20,6 +20,9 @@ func (s *State) RaiseClusterVersion(clusterVersion int) {
 	if s.GetClusterVersion() < api.ClusterVersion4 && clusterVersion >= api.ClusterVersion4 {
 		s.UpgradeEpoch = s.Epoch
 	}
+	if clusterVersion >= api.ClusterVersion6 {
+		s.TokenKey = ""
+	}
 	s.ClusterVersion = clusterVersion
 }
 

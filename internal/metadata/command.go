@@ -54,8 +54,10 @@ type Command struct {
 	// PasswordHash. It takes effect once, so an old image of that disk cannot undo a later change.
 	ResetPassword *User `json:",omitempty"`
 
-	// SetTokenKey comes from the node that serves the first login of a router. It needs cluster version 5.
-	SetTokenKey string `json:",omitempty"`
+	// SetTokenKey comes from the node that serves the first login of a router. It needs cluster version 5. From
+	// version 6 on, each process sends SetSigningKey instead, whose ID is ignored.
+	SetTokenKey   string      `json:",omitempty"`
+	SetSigningKey *SigningKey `json:",omitempty"`
 
 	// AddMember uses Name, Group, Role and the addresses.
 	AddMember *Member `json:",omitempty"`

@@ -59,8 +59,10 @@ type State struct {
 	Scopes []NamedScope
 	// Users is ascending in Name once a user has been created at cluster version 5.
 	Users []User
-	// TokenKey is the secret of the routers' login tokens, or empty. It stays on the members: see OmitTokenKey.
-	TokenKey string `json:",omitempty"`
+	// TokenKey is the secret of the routers' login tokens in api.ClusterVersion5, or empty. It stays on the members: see
+	// OmitTokenKey. From api.ClusterVersion6 on, SigningKeys replaces it, and has at most one key for each member.
+	TokenKey    string       `json:",omitempty"`
+	SigningKeys []SigningKey `json:",omitempty"`
 	// CatalogChangeCount counts the operators' changes to Tables, Scopes and Users, from cluster version 4 on.
 	CatalogChangeCount uint64 `json:",omitempty"`
 	// PasswordResets identifies each Command.ResetPassword that has taken effect.

@@ -33,22 +33,6 @@ func (s *State) SortUsers() {
 	slices.SortFunc(s.Users, func(a, b User) int { return strings.Compare(a.Name, b.Name) })
 }
 
-func (s *State) setTokenKey(key string) error {
-	if s.GetClusterVersion() < api.ClusterVersion5 || s.TokenKey != "" {
-		return fmt.Errorf("the token key is set only once, from cluster version %d on", api.ClusterVersion5)
-	}
-	s.TokenKey = key
-	return nil
-}
-
-// OmitTokenKey returns the state for a backup or an archive. With the key and a password hash, whoever reads those
-// could log in to the running cluster.
-func (s *State) OmitTokenKey() *State {
-	exported := *s
-	exported.TokenKey = ""
-	return &exported
-}
-
 // PasswordChange says what Command.AlterUser does with a user's passwords.
 type PasswordChange uint8
 

@@ -190,7 +190,7 @@ func (l *login) warmNodes(timeout time.Duration) {
 	}
 }
 
-// fetchMissingTokens repeats the logins that have preceded the cluster's key.
+// fetchMissingTokens repeats the logins that have preceded their node's key, or outlasted it.
 func (r *Router) fetchMissingTokens() {
 	if r.clusterVersion.Load() < api.ClusterVersion5 {
 		return

@@ -97,6 +97,17 @@ func (c *catalog) hasMissingTokens() bool {
 	return false
 }
 
+// dropObsoleteTokens makes Router.fetchMissingTokens replace the tokens that the nodes no longer accept.
+func (c *catalog) dropObsoleteTokens(state *metadata.State) {
+	for _, l := range c.sessions {
+		if proof := l.proof.Load(); proof.Token != nil && auth.IsTokenObsolete(state, proof.Token) {
+			replacement := *proof
+			replacement.Token = nil
+			l.proof.CompareAndSwap(proof, &replacement)
+		}
+	}
+}
+
 // listTables returns them in order of their IDs, so of two with one name, the newer comes last.
 func (c *catalog) listTables() []metadata.Table {
 	if c.sortedTables == nil {

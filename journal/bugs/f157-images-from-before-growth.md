@@ -42,6 +42,7 @@ A check is safe if its rollback limit is at least the true number of images. So 
 A voter may store the entry and never learn that it has committed. Its answer to a disk check then had the old limit, and the images passed; the wait alone did not close the fork. The answer now also has the limit of its unapplied entries.
 
 **Cost.** While a voter is down, a fifth or seventh data node stays `joining`. `status` names the voter, and `declare-lost` ends the wait. No other addition waits, so none does in a cluster of nine.
+An addition that is stored but has not committed also raises the limit of a disk check, which may then wait for one more member. Seed 1500000488 showed that, and the simulator's model of a necessary wait now counts such an entry.
 
 **Tests.** `TestFifthDataNodeAwaitsEveryVoter` and `TestImagesFromBeforeAnAdditionLearnItsLimitFromAnUnappliedEntry` in `internal/control`.
 

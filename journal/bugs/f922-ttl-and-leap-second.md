@@ -14,7 +14,7 @@
 | Derive the error from the age in the answer to a `STALE` read | It does not work: without writes, that age stays small however long the freeze was |
 | **The peer's answer has its cluster time, and the later of the two times counts** | Chosen. One of two clocks is correct. It needs cluster version 6 |
 
-**Cost.** An `AFTER` read that returns a row with a `TTL` waits for one round trip to the nearest data node, which all waiting reads share, and goes to the leader if none answers in 250 ms. `STALE` reads already made that round trip. Rows without a `TTL` cost nothing.
+**Cost.** An `AFTER` read that returns a row with a `TTL` waits for one round trip to the nearest data node, which all waiting reads share, and goes to the leader if none answers in 250 ms. A node that hears no leader either serves the rows with a `ttl_ms` of 0; the first version of the fix refused them, which made a cut-off replica useless for such tables. `STALE` reads already made that round trip. Rows without a `TTL` cost nothing.
 
 **Test.** `TestFrozenReplicaOverstatesNoTTL` in the simulator.
 

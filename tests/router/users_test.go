@@ -66,29 +66,30 @@ func TestUsersShareTheLinksAndKeepTheirOwnIDsAcrossARestart(t *testing.T) {
 	}
 }
 
-func hasTokenKey(t *testing.T, directory string) (isFound bool) {
+func hasText(t *testing.T, directory, text string) (isFound bool) {
 	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			content, _ := os.ReadFile(path) // A running node may have removed it.
-			isFound = isFound || bytes.Contains(content, []byte("TokenKey"))
+			isFound = isFound || bytes.Contains(content, []byte(text))
 		}
 		return nil
 	}))
 	return isFound
 }
 
-// With the key and a password hash, the reader of a backup could log in to the cluster.
-func TestBackupLacksTheKeyOfTheTokens(t *testing.T) {
+// With a secret key and a password hash, the reader of a data directory or a backup could log in to the cluster.
+func TestNoFileHasASecretKeyOfTheTokens(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1})
 	node, output := cluster.GetManifest().Nodes[0], t.TempDir()
 	createUsers(t, node.ClientAddress)
 	requireSuccess(t, dialAddress(t, cluster.GetManifest().Routers[0].ClientAddress), "AUTH app secret")
 	control := filepath.Join(filepath.Dir(cluster.GetConfigPath()), node.Name, "current", "control")
-	require.Eventually(t, func() bool { return hasTokenKey(t, control) }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return hasText(t, control, "SigningKeys") }, time.Minute, 10*time.Millisecond)
+	require.False(t, hasText(t, control, "TokenKey"))
 	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "backup", "--output", filepath.Join(output, "b"))
 	command.Env = append(os.Environ(), "QUORATE_ADDR="+node.ClientAddress, "QUORATE_USER=root", "QUORATE_PASSWORD=secret")
 	text, err := command.CombinedOutput()
 	require.NoError(t, err, string(text))
-	require.False(t, hasTokenKey(t, output))
+	require.False(t, hasText(t, output, "TokenKey"))
 }

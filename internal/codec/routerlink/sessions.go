@@ -36,7 +36,7 @@ type Proof struct {
 	// Credential selects the password hash that was verified, which the state of StateVersion has.
 	Credential   uint64 `json:"credential"`
 	StateVersion uint64 `json:"state_version"`
-	// Token is nil while the cluster has no key. Each node then runs the slow hash once.
+	// Token is nil until the cluster has the node's key. Each node then runs the slow hash once.
 	Token []byte `json:"token,omitempty"`
 	// IsUnconfirmed says that the leader has not answered, so the hash may be a former one.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`

@@ -2,7 +2,6 @@ package linkserver
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -127,6 +126,7 @@ func (l *link) auditLogin(user, operation string, err error) {
 // verifyLogin also asks the leader, because a node that is behind may accept an old password, or the right one under its
 // former hash. Every other node would then end the session.
 func (s *Server) verifyLogin(ctx context.Context, name, password string) (routerlink.Proof, error) {
+	s.requireTokenKey(s.service.GetState())
 	identity, err := s.backend.VerifyPassword(ctx, s.service.GetState(), name, password)
 	if err != nil {
 		return routerlink.Proof{}, err
@@ -145,20 +145,22 @@ func (s *Server) verifyLogin(ctx context.Context, name, password string) (router
 		}
 	}
 	state := s.service.GetState()
-	s.requireTokenKey(state)
 	return routerlink.Proof{
 		Credential: identity.GetCredential(), StateVersion: state.Version - state.GrantUpdateCount,
-		Token: auth.IssueToken(state, identity, password), IsUnconfirmed: denial != nil && !isDenied,
+		Token: s.tokens.IssueToken(state, identity, password), IsUnconfirmed: denial != nil && !isDenied,
 	}, nil
 }
 
 // requireTokenKey does not wait. A router repeats each login that has got no token.
 func (s *Server) requireTokenKey(state *metadata.State) {
-	isMissing := state.TokenKey == "" && state.GetClusterVersion() >= api.ClusterVersion5
-	if isMissing && s.config.Propose != nil && s.isProposingKey.CompareAndSwap(false, true) {
+	self := s.self.Load()
+	if self == nil || s.config.Propose == nil {
+		return
+	}
+	if command := s.tokens.BuildKeyCommand(state, *self); command != nil && s.isProposingKey.CompareAndSwap(false, true) {
 		go func() {
 			defer s.isProposingKey.Store(false)
-			_ = s.config.Propose(metadata.Command{SetTokenKey: rand.Text() + rand.Text()}) // Another node's may come first.
+			_ = s.config.Propose(*command) // The next login repeats it.
 		}()
 	}
 }

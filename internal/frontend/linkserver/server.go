@@ -76,8 +76,11 @@ type Server struct {
 	// releases counts the open links, and logins their sessions.
 	releases       counter[api.RouterRelease]
 	logins         counter[Login]
+	tokens         *auth.TokenIssuer
 	isProposingKey atomic.Bool
 	budget         fairshare.Budget
+	// self is nil before the first view.
+	self atomic.Pointer[api.NodeID]
 	// getTime is the clock of linkAccess.
 	getTime func() time.Time
 
@@ -101,7 +104,7 @@ type Server struct {
 // New returns a Server for the results of nodebackend.New.
 func New(clientService *service.Service, backend *nodebackend.Backend, config Config) *Server {
 	return &Server{
-		config: config, service: clientService, backend: backend, getTime: time.Now,
+		config: config, service: clientService, backend: backend, getTime: time.Now, tokens: auth.NewTokenIssuer(),
 		budget: fairshare.Budget{Limit: cmp.Or(config.BudgetBytes, DefaultBudgetBytes), HeadroomDivisor: 16},
 		open:   map[*link]bool{}, streams: map[uint64]*routerStream{},
 		streamBudget: fairshare.Budget{Limit: maxRouterStreamCount, HeadroomDivisor: 1},
@@ -157,6 +160,7 @@ func (s *Server) SetView(view metadata.View) {
 	previous := s.view.State
 	s.view = view
 	if previous != view.State {
+		s.self.Store(new(view.Self))
 		s.publishState(previous, view.State)
 		s.publishedVersion.Store(view.State.Version)
 		for l := range s.open {

@@ -59,7 +59,7 @@ func (l *sharedLink) openSession(id uint64, state *metadata.State, user string) 
 	l.sendMessage(routerlink.KindSession, id, metadata.EncodeJSON(routerlink.Session{
 		Login: routerlink.Login{User: []byte(user), Password: []byte("secret")},
 		Proof: routerlink.Proof{
-			Credential: identity.GetCredential(), StateVersion: state.Version, Token: auth.IssueToken(state, identity, "secret"),
+			Credential: identity.GetCredential(), StateVersion: state.Version, Token: auth.NewTokenIssuer().IssueToken(state, identity, "secret"),
 		},
 	}))
 }

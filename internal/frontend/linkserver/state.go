@@ -47,6 +47,9 @@ func (l *link) selectClusterState(state *metadata.State) *metadata.State {
 			ClientAddress: member.GetDialableClientAddress(),
 		})
 	}
+	for _, key := range state.SigningKeys {
+		selected.SigningKeys = append(selected.SigningKeys, metadata.SigningKey{ID: key.ID})
+	}
 	for _, reporter := range state.ListReporters() {
 		if reporter.Router == l.router {
 			selected.Losses = append(selected.Losses, metadata.Loss{Gateways: []metadata.Gateway{reporter}})

@@ -7,19 +7,62 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-func TestTokenReplacesTheSlowHashOnlyForItsPasswordAndKey(t *testing.T) {
-	state := newState("secret")
-	state.TokenKey = "key"
+// commitKey returns state with the key of issuer, for the member in slot 0.
+func commitKey(t *testing.T, state *metadata.State, issuer *TokenIssuer) *metadata.State {
+	next, err := state.PreviewCommand(*issuer.BuildKeyCommand(state, 0))
+	require.NoError(t, err)
+	next.Version = state.Version + 1
+	require.Nil(t, issuer.BuildKeyCommand(next, 0))
+	return next
+}
+
+func TestTokenEndsWithItsKey(t *testing.T) {
+	state, issuer := newState("secret"), NewTokenIssuer()
+	state.ClusterVersion, state.Members = api.ClusterVersion5, []metadata.Member{{}}
 	identity := NewIdentity(&state.Users[0])
-	token := IssueToken(state, identity, "secret")
-	require.Nil(t, IssueToken(state.OmitTokenKey(), identity, "secret"))
-	rotated := &metadata.State{TokenKey: "key", Users: []metadata.User{
-		{Name: "app", PasswordHash: "next", OldPasswordHash: "secret"},
-	}}
-	changed := &metadata.State{TokenKey: "key", Users: []metadata.User{{Name: "app", PasswordHash: "next"}}}
+	requireValidity := func(isValid bool, token []byte) {
+		t.Helper()
+		require.Equal(t, isValid, isTokenValid(state, identity, "secret", token))
+		require.Equal(t, !isValid, IsTokenObsolete(state, token))
+	}
+	state = commitKey(t, state, issuer)
+	stolen, earlier := *state, issuer.IssueToken(state, identity, "secret")
+	requireValidity(true, earlier)
+
+	state.RaiseClusterVersion(api.ClusterVersion6)
+	requireValidity(false, NewTokenIssuer().IssueToken(&stolen, identity, "secret"))
+	lagging := state
+	state = commitKey(t, state, issuer)
+	token := issuer.IssueToken(state, identity, "secret")
+	requireValidity(true, token)
+	require.False(t, IsTokenObsolete(lagging, token))
+	require.Nil(t, NewTokenIssuer().IssueToken(state, identity, "guess"), "the stored state must give no token")
+
+	state = commitKey(t, state, NewTokenIssuer())
+	requireValidity(false, token)
+	require.Len(t, state.SigningKeys, 1)
+}
+
+func TestTokenReplacesTheSlowHashOnlyForItsPasswordAndKey(t *testing.T) {
+	for _, version := range []int{api.ClusterVersion5, api.ClusterVersion6} {
+		checkTokens(t, version)
+	}
+}
+
+func checkTokens(t *testing.T, clusterVersion int) {
+	state, issuer := newState("secret"), NewTokenIssuer()
+	state.ClusterVersion = clusterVersion
+	state = commitKey(t, state, issuer)
+	identity := NewIdentity(&state.Users[0])
+	token := issuer.IssueToken(state, identity, "secret")
+	require.Nil(t, issuer.IssueToken(state.OmitTokenKey(), identity, "secret"))
+	rotated, changed := new(*state), new(*state)
+	rotated.Users = []metadata.User{{Name: "app", PasswordHash: "next", OldPasswordHash: "secret"}}
+	changed.Users = []metadata.User{{Name: "app", PasswordHash: "next"}}
 	for name, test := range map[string]struct {
 		state     *metadata.State
 		password  string

@@ -28,3 +28,15 @@ func TestFrozenReplicaOverstatesNoTTL(t *testing.T) {
 		})
 	}
 }
+
+func TestIsolatedReplicaServesAnAfterReadWithoutRemainingTTL(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	read := newGet("bookings", "seat")
+	read.Consistency, read.Position = api.After, s.commitWrite("all", newExpiringPut("seat", "1", 10)).Position
+	s.runFor(200 * time.Millisecond)
+	s.isolateNodes("c1")
+	s.runFor(10 * time.Millisecond)
+	response := s.requireSuccess(s.startCall("c1", read))
+	require.Equal(t, "1", string(response.Value))
+	require.Equal(t, response.UnixMillis, response.ExpiresAt)
+}
