@@ -45,6 +45,8 @@ const (
 	// ErrorCancelled answers a write whose ID was cancelled before, by CANCEL or by a final error.
 	ErrorCancelled ErrorReason = "cancelled"
 	ErrorReusedID  ErrorReason = "reused_id"
+	// ErrorEarlierConflict answers the resubmission of a write whose resend has conflicted. It reaches no client.
+	ErrorEarlierConflict ErrorReason = "earlier_conflict"
 	// ErrorIndexNotReady refuses a QUERY of an index whose build has not ended.
 	ErrorIndexNotReady ErrorReason = "index_not_ready"
 	// ErrorUnindexable answers a put whose value an index of its table rejects.

@@ -82,6 +82,8 @@ type progress struct {
 	firstCatalogVersion uint64
 	// ambiguous says that an earlier attempt may have been sequenced and was never answered.
 	ambiguous bool
+	// isMirrored says that a mirror may list an earlier attempt as a lost write, although no client has its receipt.
+	isMirrored bool
 	// abortError is the cause of the abort for which Request.CancelsID is set, or nil.
 	abortError *api.Error
 	// isOvertaken says that a later call of the session may have taken effect before this GET's next attempt.

@@ -100,7 +100,10 @@ type Options struct {
 }
 
 // Store is the part of the node's storage.Store that a Gateway uses.
-type Store interface{ GetApplied() api.Position }
+type Store interface {
+	GetApplied() api.Position
+	GetSnapshotExpiry(id api.SnapshotID) (unixMillis int64)
+}
 
 // Config holds a Gateway's dependencies.
 type Config struct {
@@ -111,7 +114,7 @@ type Config struct {
 	// If it is nil, or does not serve the read, the leader does. A LOST with served false says that the node neither
 	// holds the read's snapshot nor will get it. After any other refusal, it may serve that snapshot later.
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
-	// Store, unless it is nil, supplies the first contact.
+	// Store, unless it is nil, supplies the first contact and the leases of snapshots.
 	Store Store
 	// IDKey is a random secret from which this process derives its generated request IDs.
 	IDKey [16]byte
@@ -152,6 +155,7 @@ type Gateway struct {
 	host           host.Host
 	transmitBatch  func(*forward.RequestBatch)
 	readLocal      func(*api.Request, func(api.Response, bool))
+	store          Store
 	getArrivalTime func() host.Time
 	options        Options
 	view           metadata.View
@@ -218,7 +222,7 @@ func New(config Config) *Gateway {
 		MinReplyByteLimit: cmp.Or(config.Options.MinReplyByteLimit, 16<<10),
 	}
 	options.LargeReadBytes = cmp.Or(config.Options.LargeReadBytes, options.LargeWindowBytes)
-	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, options: options}
+	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, store: config.Store, options: options}
 	g.workRates = pacing.NewUserRates(workWeightPerSecond, workBurst)
 	g.scopeTexts = scopeTexts{recent: map[string]bool{}, reused: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}

@@ -98,11 +98,25 @@ func (g *Gateway) expireLocalReads(now host.Time) {
 }
 
 var errSnapshotUnavailable = api.Errorf(api.CodeRefused,
-	"the leader lacks the snapshot, and the connected node cannot serve it yet: repeat the read")
+	"the leader lacks the snapshot, and the connected node cannot serve it yet: repeat the read or the renewal")
 
 // mayServeSnapshotLater reports whether a repeat of call can succeed although the leader has answered LOST. A leader
 // that restarts ends its epoch, so it can only have lost a snapshot of an earlier one.
 func (g *Gateway) mayServeSnapshotLater(call *Call) bool {
 	request := &call.Request
-	return call.mayHaveSnapshot && request.Consistency == api.AtSnapshot && request.Snapshot.ID.Position.Epoch < g.view.State.Epoch
+	if !request.UsesSnapshot() || request.Snapshot.ID.Position.Epoch >= g.view.State.Epoch {
+		return false
+	}
+	return call.mayHaveSnapshot || (request.IsRenewal() && g.mayRenewLater(request))
+}
+
+// mayRenewLater reports whether this node has, or may yet apply, a longer lease than it has told the leader in renewal.
+func (g *Gateway) mayRenewLater(renewal *api.Request) bool {
+	if g.store == nil {
+		return false // A router repeats the renewal through a node.
+	}
+	id, state, applied := renewal.Snapshot.ID, g.view.State, g.store.GetApplied()
+	expiresAt := g.store.GetSnapshotExpiry(id)
+	return (applied.Index < id.Position.Index && state.History.Contains(id.Position)) ||
+		expiresAt > renewal.GetHeldUntil() || (expiresAt != 0 && applied.Epoch < state.Epoch)
 }

@@ -107,6 +107,7 @@ func (g *Gateway) sendMirroredWrites(now host.Time) {
 	for i, size := first, 0; i < len(delayed.list) && size < maxBatchBytes; i++ {
 		if r := &delayed.list[i]; r.needsMirror {
 			r.sequence = cmp.Or(r.sequence, g.stream.sentSequence+1)
+			g.stream.inFlight[r.response.Tag].isMirrored = true
 			delayed.outgoing = append(delayed.outgoing, r.write)
 			size += r.write.EstimateSize()
 		}

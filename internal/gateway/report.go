@@ -121,7 +121,9 @@ func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
 	r, retained := &g.report, g.findRetained(reporter.Epoch)
 	table := []byte(metadata.FormatLostWriteTableName(reporter.Epoch))
 	count := 0
-	for r.sentBytes = 0; count < maxReportRowCount && r.sentBytes < min(r.sizer.GetLimit(), maxReportBytes); count++ {
+	hasCapacity := func() bool { return count < maxReportRowCount && r.sentBytes < min(r.sizer.GetLimit(), maxReportBytes) }
+	// The leader flags an ID by the tables of its record, whose first row follows it.
+	for r.sentBytes = 0; hasCapacity() || (count > 0 && r.rows[count-1].Key[0] == metadata.LostKindID); count++ {
 		for count == len(r.rows) && retained.writes.Len() > 0 && r.mayAppend(retained.writes.Front().User) {
 			g.appendReportRows(retained)
 		}

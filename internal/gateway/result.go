@@ -65,10 +65,12 @@ func (g *Gateway) failCall(call *Call, err *api.Error) {
 // explainError returns err, the error of the call's last attempt, or else an UNKNOWN.
 //
 // An error with CoversAllAttempts stands: the leader had discarded the earlier attempts' streams, did not
-// find the ID committed, and refuses a write whose earlier attempt might be an orphan.
+// find the ID committed, and refuses a write whose earlier attempt might be an orphan. But the leader logs no error of a
+// generated ID, so nothing keeps an operator from resubmitting such a write if a mirror has listed it.
 func (c *Call) explainError(idText []byte, err *api.Error) *api.Error {
 	isAmbiguous := c.ambiguous
 	isWriteUnknown := c.isWrite() && (err.Code == api.CodeUnknown || (isAmbiguous && !err.CoversAllAttempts()))
+	isWriteUnknown = isWriteUnknown || (c.isMirrored && c.idSerial != 0)
 	// A router leaves the check of rights to the leader.
 	isDenied := !isAmbiguous && (err.Code == api.CodeNoPerm || err.Code == api.CodeNoAuth)
 	isCancelUnknown := c.Request.Kind == api.KindCancel && c.WasSent() && err.Code != api.CodeErr && !isDenied

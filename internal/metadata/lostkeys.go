@@ -100,3 +100,8 @@ func (g *Gateway) IsLastRow(operations []api.Operation) bool {
 	return len(operations) == 1 && bytes.Equal(operations[0].Key, g.EncodeReportKey()) &&
 		len(operations[0].Value) <= maxLastRowBytes
 }
+
+// IsLostWriteTableName reports whether name is a result of FormatLostWriteTableName.
+func IsLostWriteTableName(name []byte) bool {
+	return bytes.HasPrefix(name, []byte(lostWriteTablePrefix))
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/history"
+	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
@@ -22,8 +23,16 @@ type adminCluster struct {
 
 func (c adminCluster) GetBackupSource() *backup.Source { return c.backups }
 
-func (c adminCluster) GetTombstone(table api.TableID, key []byte) (api.Position, error) {
-	return c.instance.data.store.GetTombstone(table, key)
+func (c adminCluster) ReadTombstone(table api.TableID, key []byte) (storage.Tombstone, error) {
+	tombstone, err := c.instance.data.store.ReadTombstone(table, key)
+	if err != nil {
+		return tombstone, err
+	}
+	value, decodeErr := c.GetCodec().Decode(tombstone.ExpiredValue)
+	if tombstone.ExpiredValue = value; decodeErr != nil {
+		return tombstone, decodeErr
+	}
+	return tombstone, nil
 }
 
 func (c adminCluster) ListSlowRequests() []api.SlowRequest {

@@ -137,6 +137,25 @@ func AppendRows(puts []api.Operation, index uint64, user string, record *Record)
 	return puts
 }
 
+// FindOperations returns the operations of the write whose rows of AppendRows begin puts, or nil if puts lacks a part
+// of its record.
+func FindOperations(puts []api.Operation) []api.Operation {
+	var assembler Assembler
+	for _, put := range puts[1:] {
+		key, isValid := metadata.DecodeLostKey(put.Key)
+		if !isValid || key.Kind == metadata.LostKindID {
+			break
+		}
+		if data := assembler.AddChunk(key.Suffix, put.Value); data != nil {
+			if record, err := DecodeRecord(data); err == nil && record.ID == api.RequestID(puts[0].Key[1:]) {
+				return record.Operations
+			}
+			break
+		}
+	}
+	return nil
+}
+
 // NewReceiptRow returns the put that says that user has a receipt for the write at index, from a gateway that lacks
 // its record. Its Table is not set.
 func NewReceiptRow(index uint64, user string) api.Operation {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tervola/quorate/internal/api"
@@ -18,7 +19,7 @@ func (s *Sequencer) checkAge(r *prefetchedRequest) *api.Error {
 		return nil
 	}
 	if r.Since != (api.Position{}) && !s.isUnusedID(r, r.findResubmittedTable(s.catalog)) {
-		if err := s.checkSince(r.Since); err != nil {
+		if err := cmp.Or(r.checkResubmission(s.catalog), s.checkSince(r.Since)); err != nil {
 			return err
 		}
 	}

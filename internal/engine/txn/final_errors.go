@@ -18,6 +18,8 @@ import (
 // is about to pass it on sends the write again with CancelsID, which the sequencer refuses. That second lookup of the ID
 // also finds any attempt that has followed the abort.
 //
+// From cluster version 6 on, the same holds for an ERR that depends on the catalog, such as that of an unknown table.
+//
 // A refusal without a cancellation stays unmarked, and its client gets UNKNOWN. See journal/final-errors.md.
 
 var (
@@ -36,11 +38,17 @@ func (s *Sequencer) needsFinalError(r *prefetchedRequest) bool {
 // that is on its way. writeScope is nil if r has an unknown table or scope.
 func (s *Sequencer) refuseWrite(r *prefetchedRequest, writeScope *commit.Scope, cause *api.Error) *api.Error {
 	mayBeInOtherLog := r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil
+	finalError := cause
+	if cause.Code == api.CodeErr && r.Origin != 0 && s.state.GetClusterVersion() >= api.ClusterVersion6 {
+		cause = api.Errorf(api.CodeRefused, "%s", cause.Message).WithReason(cause.Reason) // Its client gets UNKNOWN.
+	} else {
+		finalError = cause.MarkAllAttempts()
+	}
 	switch {
 	case cause.Code != api.CodeRefused || r.Origin == 0 || mayBeInOtherLog:
 		return cause
 	case !s.caller.NeedsFinalError && !isUnresolved(s.findAttempt(r)):
-		return cause.MarkAllAttempts()
+		return finalError
 	case !s.caller.NeedsFinalError || s.isShed(r, writeScope, cause) || !s.admitsCancellation() || s.isListedAsLost(r):
 		s.host.CountEvent("refusal_not_final")
 		return cause
@@ -52,7 +60,7 @@ func (s *Sequencer) refuseWrite(r *prefetchedRequest, writeScope *commit.Scope, 
 	if !r.CancelsID {
 		s.tracker.RefusalWindow.Add(s.now, record.Index)
 	}
-	return s.answerAfterOutcome(record, &api.Response{Error: cause.MarkAllAttempts()})
+	return s.answerAfterOutcome(record, &api.Response{Error: finalError})
 }
 
 // isShed reports whether the refusal of r relieves the leader, a lagging replica or the majority's links. Its clients
@@ -93,5 +101,5 @@ func (s *Sequencer) hasAmbiguousCancellation(r *prefetchedRequest) bool {
 	followsFence := slices.ContainsFunc(s.state.Fences, func(fence metadata.Fence) bool { return fence.Epoch < epoch })
 	isUnused := slices.ContainsFunc(s.catalog.flaggedTables, func(table api.TableID) bool { return s.isUnusedID(r, table) })
 	return isUnused || s.merged.checkAbsent(r.key) != nil ||
-		(followsFence && (r.checks.mayBeOrphan || r.Kind == api.KindCancel))
+		(followsFence && (r.checks.mayBeOrphan || r.Kind != api.KindWrite))
 }

@@ -22,6 +22,9 @@ var (
 	errCancelled = api.Errorf(api.CodeAborted,
 		"CANCEL or an earlier REFUSED or ABORTED has cancelled the request ID, so no write with it takes effect; "+
 			"retry with a new ID").WithReason(api.ErrorCancelled)
+	// A resubmission has other conditions than its request, so it would take the recorded conflict for its own.
+	errEarlierConflict = api.Errorf(api.CodeAborted, "a resend by its client has ended in CONFLICT").WithReason(
+		api.ErrorEarlierConflict)
 	errCancelInDoubt = api.Errorf(api.CodeUnknown,
 		"a table is fenced, and the request may be among the writes that are missing")
 )
@@ -53,6 +56,7 @@ func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope
 	record, write := r.record, s.findAttempt(r)
 	conflict, cancellation := s.outcomes.findFinal(r)
 	isWriteLive := s.observe(write)
+	hasConflict := (record.Conflict != nil && record.Fingerprint == r.Fingerprint) || hasCommitted(conflict)
 	switch {
 	case record.IsCommitted() && record.Fingerprint == r.Fingerprint:
 		err = s.answerResend(r, writeScope, record, nil)
@@ -61,6 +65,8 @@ func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope
 			Index: write.Index, Version: write.Version, Results: write.Results, Origin: write.entry.Origin,
 		}
 		err = s.answerResend(r, writeScope, &first, &write.Transaction)
+	case hasConflict && r.findResubmittedTable(s.catalog) != 0:
+		s.answerAtOnce(&api.Response{Error: errEarlierConflict})
 	case record.Conflict != nil && record.Fingerprint == r.Fingerprint:
 		s.answerAppliedOutcome(r, describeConflict(r, record.Conflict))
 	case s.observe(conflict):

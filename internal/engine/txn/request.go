@@ -99,6 +99,8 @@ type query struct {
 	snapshotResult *storeread.SnapshotResult
 	// unrecordedIDs is nil except for a report of lost writes. It holds the listed IDs without an outcome in the store.
 	unrecordedIDs map[api.RequestID]bool
+	// reportedIDs holds the other reads for the listed IDs.
+	reportedIDs map[api.RequestID]reportedID
 }
 
 func (r *prefetchedRequest) planReads(c *catalog) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostwrite"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/metadata"
@@ -13,9 +14,8 @@ import (
 
 // An operator may resubmit a lost write long after the store has forgotten what its client did with the ID: a resend
 // that committed or conflicted, or a cancellation. So the list of lost writes says which IDs are unused. The leader
-// sets that flag on each ID that is reported while the fence stands, since the fence has let no attempt have an outcome,
-// and later if the remembered IDs show the same. It clears the flag before it logs an attempt. Without the flag, only the
-// remembered IDs count.
+// sets that flag on a reported ID if a fence has let no attempt have an outcome, or if the remembered IDs show the same.
+// It clears the flag before it logs an attempt. Without the flag, only the remembered IDs count.
 // See journal/bugs/f21-resubmit-after-final-outcome.md.
 
 // discardedResponses is a commit.Client.
@@ -42,9 +42,24 @@ func (r *prefetchedRequest) findResubmittedTable(c *catalog) api.TableID {
 	return r.keys[last].Table
 }
 
-// mayUseLostID reports whether r is a write or a CANCEL whose ID may be flagged.
+var errLossAcknowledged = api.Errorf(api.CodeErr, "the loss is acknowledged, so the deletes that followed it are forgotten")
+
+// checkResubmission stops a resubmission that has outlasted its loss record's tombstones and flags. It would skip some
+// writes for their lack, and commit later ones.
+func (r *prefetchedRequest) checkResubmission(c *catalog) *api.Error {
+	last := len(r.Operations) - 1
+	if last < 1 || !api.IsResubmissionMark(&r.Operations[last]) || r.findResubmittedTable(c) != 0 ||
+		!metadata.IsLostWriteTableName(r.Operations[last].Table) {
+		return nil
+	}
+	return errLossAcknowledged
+}
+
+// mayUseLostID reports whether r is a write or a CANCEL whose ID may be flagged. That includes a generated ID from an
+// earlier epoch: a mirror lists a write whose gateway has not released the receipt, and so resends it.
 func (r *prefetchedRequest) mayUseLostID(c *catalog) bool {
-	return len(c.flaggedTables) > 0 && (r.Kind == api.KindCancel || r.Origin != 0 || r.findResubmittedTable(c) != 0)
+	return len(c.flaggedTables) > 0 && (r.Kind == api.KindCancel || r.Origin != 0 ||
+		(r.FirstEpoch != 0 && r.FirstEpoch < c.state.Epoch) || r.findResubmittedTable(c) != 0)
 }
 
 // isUnusedID reports whether table, which may be 0, flags r's ID.
@@ -71,10 +86,23 @@ func deriveReportedKey(rowKey []byte) api.RequestID {
 	return request.DeriveKey()
 }
 
-// readReportedIDs sets r.unrecordedIDs.
+// reportedID holds the prefetched reads of one ID row of a report.
+type reportedID struct {
+	// row is the one that the report replaces. Several gateways may report one write.
+	row storedvalue.Value
+	// operations is nil unless the report's transaction also has a whole record of the write.
+	operations []api.Operation
+}
+
+// readReportedIDs sets r.unrecordedIDs and r.reportedIDs.
 func (p *prefetcher) readReportedIDs(r *prefetchedRequest) error {
-	for i := 0; r.unrecordedIDs != nil && i < len(r.Operations); i++ {
-		key := deriveReportedKey(r.Operations[i].Key)
+	if r.unrecordedIDs == nil {
+		return nil
+	}
+	r.reportedIDs = map[api.RequestID]reportedID{}
+	for i := range r.Operations {
+		put := &r.Operations[i]
+		key := deriveReportedKey(put.Key)
 		if key == (api.RequestID{}) {
 			continue
 		}
@@ -82,34 +110,56 @@ func (p *prefetcher) readReportedIDs(r *prefetchedRequest) error {
 		if err != nil {
 			return err
 		}
+		row, err := p.store.Get(r.keys[i].Table, put.Key, storedvalue.ReadOptions{Spilled: p.isSpilled})
+		if err != nil {
+			return err
+		}
 		r.unrecordedIDs[key] = !record.Found || record.Aborted
+		r.reportedIDs[key] = reportedID{row, lostwrite.FindOperations(r.Operations[i:])}
 	}
 	return nil
 }
 
 // flagReportedIDs precedes the logging of r.
 func (s *Sequencer) flagReportedIDs(r *prefetchedRequest) {
-	if !r.isReport(s.catalog) {
+	if !r.isReport(s.catalog) || r.query == nil {
 		return
 	}
 	for i := range r.pending.entry.Writes {
 		write := &r.pending.entry.Writes[i]
 		epoch, key := s.catalog.flaggedEpochs[write.Table], deriveReportedKey(write.Key)
+		reported, isRead := r.reportedIDs[key]
 		index, _, err := lostwrite.DecodeID(write.Value)
-		if epoch == 0 || key == (api.RequestID{}) || err != nil {
+		if epoch == 0 || !isRead || err != nil {
 			continue
 		}
-		if s.state.FindFence(epoch) != nil || s.hasNoOutcomeSince(r, key, api.Position{Epoch: epoch, Index: index}) {
+		replaced := evaluate.Key{Hash: r.pending.hashes[i], Table: write.Table, Value: reported.row}
+		s.readKey(&replaced, write.Key)
+		_, isFlagged, _ := lostwrite.DecodeID(replaced.Value.Data)
+		if isFlagged || s.isRefusedByFence(epoch, reported.operations) ||
+			(r.unrecordedIDs[key] && s.hasNoOutcomeSince(key, api.Position{Epoch: epoch, Index: index})) {
 			write.Value = lostwrite.EncodeUnusedID(index)
 		}
 	}
 }
 
-// hasNoOutcomeSince reports whether the remembered IDs show that key, which report lists, is unused since lost.
-func (s *Sequencer) hasNoOutcomeSince(report *prefetchedRequest, key api.RequestID, lost api.Position) bool {
+// isRefusedByFence reports whether a fence has refused every resend of a lost write of epoch. operations is nil if they
+// are unknown. One of two data nodes needs no table grant while it serves alone, so its writes may use no fenced table.
+func (s *Sequencer) isRefusedByFence(epoch uint64, operations []api.Operation) bool {
+	fence := s.state.FindFence(epoch)
+	if fence == nil {
+		return false
+	}
+	return len(s.state.ListUnverifiedTables(fence)) == 0 || slices.ContainsFunc(operations, func(used api.Operation) bool {
+		return slices.Contains(fence.GetTables(), s.catalog.findID(used.Table))
+	})
+}
+
+// hasNoOutcomeSince reports whether key, of which the store has no outcome, is unused since lost.
+func (s *Sequencer) hasNoOutcomeSince(key api.RequestID, lost api.Position) bool {
 	hasUnappliedUse := s.overlay.findByID(s.seed.hashKey(0, key[:]), key) != nil || s.merged.checkAbsent(key) != nil ||
 		s.outcomes.firstConflicts[key] != nil || s.outcomes.cancellations[key] != nil
-	return report.query != nil && report.unrecordedIDs[key] && !hasUnappliedUse && s.remembersIDsSince(lost)
+	return !hasUnappliedUse && s.remembersIDsSince(lost)
 }
 
 // markIDUsed precedes the logging of an attempt or a cancellation of r, which then depends on the cleared flags. A

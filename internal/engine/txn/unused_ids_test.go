@@ -35,7 +35,7 @@ func (f *fixture) setList(isInDoubt bool) {
 	state.Tables = []metadata.Table{state.Tables[0], {ID: 2, Name: listName, DefaultScope: "ALL CLUSTER"}}
 	state.Fences = nil
 	if isInDoubt {
-		state.Fences = []metadata.Fence{{Epoch: 1}}
+		state.Fences = []metadata.Fence{{Epoch: 1, LogCheck: new(metadata.LogCheck)}}
 	} else {
 		state.Losses = []metadata.Loss{{Epoch: 1, Tables: []api.TableID{1}, Gateways: make([]metadata.Gateway, 1)}}
 	}
@@ -128,4 +128,68 @@ func TestLastReplacedConditionPassesOverAddsOnly(t *testing.T) {
 			require.Nil(t, f.commitBatch(f.prefetch(newGuardedAdd(replacedAt))).Error)
 		}
 	}
+}
+
+// resubmitAdd returns the error of the resubmission of a write under testID.
+func (f *fixture) resubmitAdd() *api.Error {
+	mark := api.Operation{
+		Condition: api.IfAbsent, Table: []byte(listName), Key: metadata.EncodeLostIDKey(metadata.LostKindResubmission, testID, ""),
+	}
+	return f.commitBatch(f.prefetch(api.Request{
+		ID: testID, Fingerprint: 1, Since: lostPosition, Operations: []api.Operation{newOperation(api.OpAdd, "k", ""), mark},
+	})).Error
+}
+
+// F902 and F925: one of two data nodes has lost a write to a table that its fence does not cover.
+func TestFenceFlagsOnlyTheIDsWhoseResendsItRefuses(t *testing.T) {
+	for name, test := range map[string]struct {
+		resendScope string
+		fencedTable api.TableID
+	}{
+		"committed": {"majority", 9}, "cancelled": {"invalid", 9}, "fenced": {fencedTable: 1},
+	} {
+		f := newFinalErrorFixture(t)
+		f.setList(true)
+		state := *f.sequencer.state
+		state.ClusterVersion = api.ClusterVersion6
+		state.Fences = []metadata.Fence{{
+			Epoch: 1, Grants: []metadata.Grant{{Tables: []api.TableID{test.fencedTable}}},
+			LogCheck: &metadata.LogCheck{Tables: []api.TableID{1}},
+		}}
+		f.sequencer.SetState(&state, func(*metadata.Fence) api.NodeSet { return 0 })
+		if test.resendScope != "" {
+			f.commitBatch(f.prefetch(api.Request{
+				ID: testID, Origin: 1, Fingerprint: 1, Scope: []byte(test.resendScope), Since: lostPosition,
+				Operations: []api.Operation{newOperation(api.OpAdd, "k", "")},
+			}))
+		}
+		f.applyAll()
+		f.sequencer.store = forgetfulStore{f.store}
+		record := lostwrite.Record{ID: testID, Fingerprint: 1, Operations: []api.Operation{newOperation(api.OpAdd, "k", "")}}
+		rows := lostwrite.AppendRows(nil, lostPosition.Index, "", &record)
+		for i := range rows {
+			rows[i].Table = []byte(listName)
+		}
+		require.Nil(t, f.write(rows...).Error)
+		f.setList(false)
+		f.applyAll()
+		if err := f.resubmitAdd(); test.resendScope == "" {
+			require.Nil(t, err, name)
+		} else {
+			require.NotNil(t, err, name)
+			require.Equal(t, api.ErrorStaleSince, err.Reason, name)
+		}
+	}
+}
+
+// F1050: a leader that was only cut off reports its writes again, long after the mirror.
+func TestLateSecondReportKeepsTheFlagOfAnUnusedID(t *testing.T) {
+	f := newFixture(t)
+	f.setList(true)
+	f.reportID()
+	f.setList(false)
+	f.applyAll()
+	f.sequencer.store = forgetfulStore{f.store}
+	f.reportID()
+	require.Nil(t, f.resubmitAdd())
 }

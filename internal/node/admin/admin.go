@@ -22,6 +22,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/history"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 // leaderApplyTimeout bounds the wait for the write leader to confirm a catalog change. It spans a failover.
@@ -41,9 +42,10 @@ type Cluster interface {
 	Propose(ctx context.Context, command metadata.Command) error
 	// Execute runs request on the write leader, once the leader's control state includes this node's.
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
-	// Resubmit and GetTombstone implement lostwrites.Cluster.
+	// Resubmit, ReadTombstone and GetAppliedIndex implement lostwrites.Cluster.
 	Resubmit(ctx context.Context, requests []api.Request) []api.Response
-	GetTombstone(table api.TableID, key []byte) (api.Position, error)
+	ReadTombstone(table api.TableID, key []byte) (storage.Tombstone, error)
+	GetAppliedIndex() uint64
 	// GetBackupSource returns this node's checkpoints.
 	GetBackupSource() *backup.Source
 	// GetConsumers returns the change feed's named consumers.

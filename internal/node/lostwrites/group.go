@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/lostlist"
 )
 
@@ -16,7 +14,8 @@ import (
 const maxGroupKeyCount, maxGroupBytes = 512, 1 << 20
 
 // writeGroup holds consecutive lost writes of which no two share a key or an ID. None can affect the plan of another,
-// so they share their round trips. The zero value is empty.
+// so they share their round trips. A unique index can still make one depend on another, so each transaction of a pipeline
+// checks that the previous one has committed. The zero value is empty.
 type writeGroup struct {
 	tasks     []*task
 	keys      map[groupKey]bool
@@ -42,6 +41,16 @@ type task struct {
 
 func (t *task) hasEnded() bool { return t.state != "" || t.err != nil }
 
+func (t *task) needsAttempt() bool { return errors.Is(t.err, errNeedsAttempt) }
+
+func (t *task) isSkipped() bool {
+	_, isSkipped := errors.AsType[skipError](t.err)
+	return isSkipped
+}
+
+// hasFailed reports whether t stops the operation.
+func (t *task) hasFailed() bool { return t.err != nil && !t.needsAttempt() && !t.isSkipped() }
+
 func listGroupKeys(write *storedWrite) []groupKey {
 	keys := []groupKey{{key: string(write.encodeResubmissionKey())}}
 	for _, operation := range write.Operations {
@@ -62,7 +71,7 @@ func (g *writeGroup) addWrite(write *storedWrite) {
 	for _, key := range listGroupKeys(write) {
 		g.keys[key] = true
 	}
-	g.tasks = append(g.tasks, &task{write: write})
+	g.tasks = append(g.tasks, &task{write: write, err: errNeedsAttempt})
 	g.byteCount += write.size
 }
 
@@ -74,10 +83,13 @@ func (g *writeGroup) appendResults(results []lostlist.Result) ([]lostlist.Result
 		result := lostlist.Result{
 			Position: t.write.position, User: t.write.user, ID: t.write.IDText, State: t.state, NewPosition: t.position,
 		}
-		if reason, isSkipped := errors.AsType[skipError](t.err); isSkipped {
+		switch {
+		case t.isSkipped():
 			result.State = lostlist.ResultSkipped
-			result.Reason = string(reason)
-		} else if t.err != nil {
+			result.Reason = t.err.Error()
+		case t.needsAttempt():
+			continue
+		case t.err != nil:
 			failure := describeFailure(t.write, t.err)
 			firstFailure = cmp.Or[error](firstFailure, failure)
 			if failure.Code == api.CodeUnknown {
@@ -90,31 +102,38 @@ func (g *writeGroup) appendResults(results []lostlist.Result) ([]lostlist.Result
 	return results, cmp.Or(firstUnknown, firstFailure)
 }
 
-// resubmitGroup ends each of tasks.
+// resubmitGroup ends each of tasks, or stops after one has failed.
 func (r *resubmitter) resubmitGroup(tasks []*task) {
-	tasks = slices.Clone(tasks)
-	for attempt := 0; attempt < maxAttemptCount && len(tasks) > 0; attempt++ {
-		sleep.For(r.ctx, time.Duration(attempt)*retryInterval)
-		r.runAttempt(tasks)
-		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return !errors.Is(t.err, errKeyChanged) })
-	}
-	for _, t := range tasks {
-		t.err = newSkipError("%d attempts have conflicted: its keys change too often, this node is behind "+
-			"the leader, or a resend by its client has ended in CONFLICT", maxAttemptCount)
+	remaining, windowSize := slices.Clone(tasks), len(tasks)
+	for attemptCount := 0; len(remaining) > 0 && !slices.ContainsFunc(tasks, (*task).hasFailed); {
+		first, previousCount := remaining[0], len(remaining)
+		if attemptCount == maxAttemptCount {
+			first.err = errBehind
+			return
+		}
+		r.scheduler.Sleep(r.ctx, time.Duration(attemptCount)*retryInterval)
+		r.runAttempt(remaining[:min(windowSize, len(remaining))])
+		remaining = slices.DeleteFunc(remaining, func(t *task) bool { return !t.needsAttempt() })
+		// A conflict voids the rest of its pipeline, so a constant window would make many conflicts take quadratic work.
+		windowSize = 2*(previousCount-len(remaining)) + 1
+		if attemptCount++; !first.needsAttempt() {
+			attemptCount = 0
+		}
 	}
 }
 
 func (r *resubmitter) runAttempt(tasks []*task) {
-	runConcurrently(tasks, r.prepareAttempt)
-	sent := slices.DeleteFunc(slices.Clone(tasks), (*task).hasEnded)
-	requests := make([]api.Request, len(sent))
-	for i, t := range sent {
-		requests[i] = *t.request
-	}
+	r.scheduler.RunConcurrently(len(tasks), func(i int) { r.prepareAttempt(tasks[i]) })
+	sent, requests := buildPipeline(tasks)
+	isInterrupted := false
 	for i, response := range r.cluster.Resubmit(r.ctx, requests) {
-		sent[i].acceptResponse(&response)
+		t := sent[i]
+		if t.acceptResponse(&response); isInterrupted && t.isSkipped() {
+			t.err = errNeedsAttempt // Its conflict may be for lack of an earlier write.
+		}
+		isInterrupted = isInterrupted || t.err != nil
 	}
-	runConcurrently(tasks, r.reviewAttempt)
+	r.scheduler.RunConcurrently(len(tasks), func(i int) { r.reviewAttempt(tasks[i]) })
 	for _, t := range tasks {
 		if t.mark.Version != (api.Position{}) {
 			r.resubmitted.addRow(&t.mark)
@@ -122,10 +141,27 @@ func (r *resubmitter) runAttempt(tasks []*task) {
 	}
 }
 
-func runConcurrently(tasks []*task, run func(*task)) {
-	var running sync.WaitGroup
+// buildPipeline returns the first of tasks that have a request, with their transactions. The others need an attempt.
+func buildPipeline(tasks []*task) (sent []*task, requests []api.Request) {
+	isComplete := false
 	for _, t := range tasks {
-		running.Go(func() { run(t) })
+		if isComplete = isComplete || t.hasFailed(); t.hasEnded() {
+			continue
+		}
+		request := *t.request
+		if len(sent) > 0 {
+			markOffset := len(request.Operations) - 1
+			request.Operations = slices.Insert(slices.Clone(request.Operations), markOffset, api.Operation{
+				Kind: api.OpCheck, Condition: api.IfExists, Table: request.Operations[markOffset].Table,
+				Key: sent[len(sent)-1].write.encodeResubmissionKey(),
+			})
+		}
+		// A transaction at the limits begins the next pipeline.
+		if isComplete = isComplete || request.ValidateStored() != nil; isComplete {
+			t.err = errNeedsAttempt
+			continue
+		}
+		sent, requests = append(sent, t), append(requests, request)
 	}
-	running.Wait()
+	return sent, requests
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/lostlist"
 	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 const afterIndex = 100
@@ -65,9 +66,11 @@ func newModelCluster() *modelCluster {
 
 func (c *modelCluster) GetState() *metadata.State { return c.state }
 
-func (c *modelCluster) GetTombstone(_ api.TableID, key []byte) (api.Position, error) {
-	return c.rows["t"+string(key)].replacedAt, nil
+func (c *modelCluster) ReadTombstone(_ api.TableID, key []byte) (storage.Tombstone, error) {
+	return storage.Tombstone{Version: c.rows["t"+string(key)].replacedAt}, nil
 }
+
+func (c *modelCluster) GetAppliedIndex() uint64 { return c.last.Index }
 
 func (c *modelCluster) Execute(_ context.Context, request *api.Request) (response api.Response, _ error) {
 	table := string(request.Table)

@@ -1,6 +1,8 @@
 package lostwrites
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -15,19 +17,27 @@ import (
 // transaction. An ADD applies to a newer counter, within its bounds, unless a newer put or delete has replaced it; that
 // counter stays newer. Every written key gets a guard: a condition that it is still as it was read, or for a newer
 // counter that nothing has replaced it since.
+//
+// An expiry is no write of a client, and follows the lost writes. So a write is judged by the row that has expired. If it
+// needs that row's value, the transaction first restores the row, which expires again unless the write prevents that.
+
+// restoredTTLSeconds is the shortest TTL.
+const restoredTTLSeconds = 1
 
 type writePlan struct {
 	operations []api.Operation
 	// guardedOffsets holds the operations whose condition is a guard.
 	guardedOffsets []int
+	// restores holds the guarded puts of expired rows, until planWrite has moved them to the start of operations.
+	restores []api.Operation
 	lostwrite.Resubmission
 }
 
 // keyUse summarizes a transaction's operations on one key.
 type keyUse struct {
-	table                 api.TableID
-	firstOffset           int
-	isWritten, isReplaced bool
+	table                       api.TableID
+	firstOffset, operationCount int
+	isWritten, isReplaced       bool
 	// isPatched says that the new row follows from an earlier one, which nothing shows to be the same as in the lost write.
 	isPatched bool
 	// lostCounter is the value before the lost write's first ADD. It is nil without an ADD, or without its result.
@@ -47,15 +57,13 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 		if table == nil {
 			return nil, newSkipError("table %q was dropped, or is not in the loss record", operation.Table)
 		}
-		if err := r.translateVersion(operation, table.ID); err != nil {
-			return nil, err
-		}
 		name := [2]string{string(operation.Table), string(operation.Key)}
 		if usesByKey[name] == nil {
 			usesByKey[name] = &keyUse{table: table.ID, firstOffset: i}
 			uses = append(uses, usesByKey[name])
 		}
 		use := usesByKey[name]
+		use.operationCount++
 		if operation.Kind == api.OpAdd && len(results) > 0 {
 			if !use.isWritten {
 				use.lostCounter = new(results[0] - operation.Delta)
@@ -70,75 +78,108 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 		use.isReplaced = use.isReplaced || operation.ReplacesRow()
 	}
 	for _, use := range uses {
-		if !use.isWritten {
-			continue
-		}
 		if err := r.planKey(plan, use, write.position); err != nil {
 			return nil, err
 		}
 	}
+	for i := range plan.guardedOffsets {
+		plan.guardedOffsets[i] += len(plan.restores)
+	}
+	for offset := range plan.restores {
+		plan.guardedOffsets = append(plan.guardedOffsets, offset)
+	}
+	plan.operations = append(plan.restores, plan.operations...)
 	return plan, nil
 }
 
 // translateVersion replaces an IFVERSION that names a lost write with the version of its resubmission, if the key has
 // that version. A counter that is newer, or whose sum has changed, and a patched row whose earlier value is unknown, may not have the value that the client has read.
-func (r *resubmitter) translateVersion(operation *api.Operation, table api.TableID) error {
-	version := operation.Version
-	if operation.Condition != api.IfVersion || version.Epoch != r.loss.Epoch || version.Index <= r.loss.AfterIndex {
+func (r *resubmitter) translateVersion(operation *api.Operation, hash uint64, current *currentRow) error {
+	if operation.Condition != api.IfVersion || !operation.Version.Less(current.version) {
 		return nil
 	}
-	current, err := r.readKey(operation)
-	earlier := r.resubmitted.byPosition[current.Version]
-	if earlier == nil || earlier.LostIndex != version.Index {
-		return err
-	}
-	hash := hashKey(table, operation.Key)
-	if !slices.Contains(earlier.NewerKeyHashes, hash) && !slices.Contains(earlier.ChangedSumKeyHashes, hash) {
-		operation.Version = current.Version
+	earlier, err := r.findResubmission(current.version)
+	if earlier != nil && earlier.lostPosition == operation.Version &&
+		!slices.Contains(earlier.NewerKeyHashes, hash) && !slices.Contains(earlier.ChangedSumKeyHashes, hash) {
+		operation.Version = current.version
 	}
 	return err
 }
 
-func (r *resubmitter) readKey(operation *api.Operation) (api.Response, error) {
-	return r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindGet, Table: operation.Table, Key: operation.Key})
-}
-
 func hashKey(table api.TableID, key []byte) uint64 { return xxh3.HashSeed(key, uint64(table)) }
 
-// planKey sets the condition of the first operation on a written key.
+// planKey sets the condition of the first operation on a key.
 func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) error {
 	first := &plan.operations[use.firstOffset]
-	current, err := r.readKey(first)
-	if err == nil && !current.Found {
-		current.Version, err = r.cluster.GetTombstone(use.table, first.Key)
-	}
+	current, err := r.readRow(first, use.table, lost)
 	if err != nil {
 		return err
 	}
+	current.isFound = current.isFound && !(current.isExpired() && use.hasFoundNoRow(first, &current))
 	hash := hashKey(use.table, first.Key)
-	isNewer, err := r.isNewer(current.Version, hash, lost)
+	for i := use.firstOffset; i < len(plan.operations) && err == nil; i++ {
+		if later := &plan.operations[i]; bytes.Equal(later.Key, first.Key) && bytes.Equal(later.Table, first.Table) {
+			err = r.translateVersion(later, hash, &current)
+		}
+	}
+	if err != nil || (!use.isWritten && !(current.isExpired() && current.isFound)) {
+		return err // The leader evaluates the conditions.
+	}
+	isNewer, err := r.isNewer(current.version, hash, lost)
 	switch {
 	case err != nil:
 		return err
-	case isNewer && !current.Found:
-		return newSkipError("key %.128q of table %q was deleted at %v", first.Key, first.Table, current.Version)
+	case isNewer && (!current.isFound || current.isExpired()):
+		return newSkipError("key %.128q of table %q was deleted at %v", first.Key, first.Table,
+			cmp.Or(current.expiredAt, current.version))
 	case isNewer && use.isReplaced:
-		return newSkipError("key %.128q of table %q has the newer version %v", first.Key, first.Table, current.Version)
+		return newSkipError("key %.128q of table %q has the newer version %v", first.Key, first.Table, current.version)
 	case !meetsCondition(first, &current):
 		return newSkipError("the condition on key %.128q of table %q fails now", first.Key, first.Table)
 	case isNewer:
 		plan.NewerKeyHashes = append(plan.NewerKeyHashes, hash)
 		return r.planNewerCounter(plan, use, lost)
-	case current.Found:
-		first.Condition = api.IfVersion
-	default:
-		first.Condition = api.IfTombstone
 	}
-	if use.isPatched || (!use.isReplaced && !use.hasLostCounter(&current)) {
+	if use.isPatched || (use.isWritten && !use.isReplaced && !use.hasLostCounter(&current)) {
 		plan.ChangedSumKeyHashes = append(plan.ChangedSumKeyHashes, hash)
 	}
-	first.Version = current.Version
+	switch {
+	case current.isExpired() && current.isFound && use.needsRow(first):
+		return plan.restoreRow(use, &current)
+	case current.isExpired():
+		first.Condition, first.Version = api.IfTombstone, current.expiredAt
+	case current.isFound:
+		first.Condition, first.Version = api.IfVersion, current.version
+	default:
+		first.Condition, first.Version = api.IfTombstone, current.version
+	}
 	plan.guardedOffsets = append(plan.guardedOffsets, use.firstOffset)
+	return nil
+}
+
+// hasFoundNoRow reports whether the lost write has followed the expiry of its row. One of two data nodes can lose both.
+func (u *keyUse) hasFoundNoRow(first *api.Operation, expired *currentRow) bool {
+	hasAddedToZero := first.Kind == api.OpAdd && u.lostCounter != nil && *u.lostCounter == 0 && !u.hasLostCounter(expired)
+	return first.Condition == api.IfAbsent || (first.Condition == api.Unconditional && hasAddedToZero)
+}
+
+// needsRow reports whether the operations on the key, which begin with first, read more of its row than its version.
+func (u *keyUse) needsRow(first *api.Operation) bool {
+	return first.ReadsDocument() || first.Kind == api.OpAdd || (first.Kind == api.OpCheck && u.operationCount > 1)
+}
+
+// restoreRow lets the operations on a key find its expired row. The condition of the first is known to hold.
+func (p *writePlan) restoreRow(use *keyUse, expired *currentRow) error {
+	first := &p.operations[use.firstOffset]
+	if !expired.isValueKnown || !use.isWritten {
+		return newSkipError("key %.128q of table %q has expired at %v, and the write needs its value", first.Key, first.Table,
+			expired.expiredAt)
+	}
+	p.restores = append(p.restores, api.Operation{
+		Table: first.Table, Key: first.Key, Value: expired.value, TTLSeconds: restoredTTLSeconds,
+		Condition: api.IfTombstone, Version: expired.expiredAt,
+	})
+	first.Condition, first.Version = api.IfExists, api.Position{}
 	return nil
 }
 
@@ -157,10 +198,11 @@ func (r *resubmitter) isNewer(version api.Position, hash uint64, lost api.Positi
 // planNewerCounter lets the ADDs of the write at lost apply to a counter that only ADDs have changed since.
 func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost api.Position) error {
 	first := &plan.operations[use.firstOffset]
-	replacedAt, err := r.cluster.GetTombstone(use.table, first.Key)
+	tombstone, err := r.cluster.ReadTombstone(use.table, first.Key)
 	if err != nil {
 		return err
 	}
+	replacedAt := tombstone.Version
 	isNewer, err := r.isNewer(replacedAt, hashKey(use.table, first.Key), lost)
 	switch {
 	case err != nil:
@@ -180,23 +222,26 @@ func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost api.Po
 }
 
 // hasLostCounter reports whether the ADDs start from the same value as in the lost write. An absent key counts as 0.
-func (u *keyUse) hasLostCounter(current *api.Response) bool {
-	counter, err := strconv.ParseInt(string(current.Value), 10, 64)
-	return (err == nil || !current.Found) && u.lostCounter != nil && counter == *u.lostCounter
+func (u *keyUse) hasLostCounter(current *currentRow) bool {
+	counter, err := strconv.ParseInt(string(current.value), 10, 64)
+	if !current.isFound {
+		counter, err = 0, nil
+	}
+	return err == nil && u.lostCounter != nil && counter == *u.lostCounter
 }
 
-func meetsCondition(operation *api.Operation, current *api.Response) bool {
-	if operation.ReadsDocument() && !current.Found {
+func meetsCondition(operation *api.Operation, current *currentRow) bool {
+	if operation.ReadsDocument() && !current.isFound {
 		return false
 	}
 	switch operation.Condition {
 	case api.Unconditional:
 		return true
 	case api.IfExists:
-		return current.Found
+		return current.isFound
 	case api.IfVersion:
-		return current.Found && current.Version == operation.Version
+		return current.isFound && current.version == operation.Version
 	default:
-		return !current.Found
+		return !current.isFound
 	}
 }

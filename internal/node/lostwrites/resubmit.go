@@ -6,18 +6,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostlist"
 	"github.com/tervola/quorate/internal/metadata/auth"
+	"github.com/tervola/quorate/internal/storage"
 )
 
+// The invariant: a resubmission gives the rows that the original order would have given, except that it never replaces a
+// newer write, and never commits a request that has committed or has had a final error. A write is skipped only for one
+// of those causes, or because it fails in that order. Any other obstacle stops the operation, since a later write
+// would make the skip permanent. The simulator checks this in check_resubmissions.go.
+//
 // A resubmission is one transaction under the lost write's user, ID and fingerprint, so it and a resend by the client
 // exclude each other. It also creates a row in the lost-write table, which excludes a second resubmission for good.
-// plan.go gives it the conditions that protect newer writes.
+// plan.go gives it the conditions that protect newer writes, and group.go the one that keeps the order.
 
 const (
 	// maxPageDuration ends a page well before a client's timeout.
@@ -25,6 +30,8 @@ const (
 	// A key may change between its read and the transaction, and this node's tombstones may be behind the leader's.
 	maxAttemptCount = 10
 	retryInterval   = 20 * time.Millisecond
+	// applyTimeout bounds the wait until this node has applied the leader's log.
+	applyTimeout, applyPollInterval = time.Second, time.Millisecond
 )
 
 // Cluster also writes without checking rights.
@@ -32,8 +39,9 @@ type Cluster interface {
 	Reader
 	// Resubmit pipelines writes whose values are not compressed yet, and whose conflicts are not final for their IDs.
 	Resubmit(ctx context.Context, requests []api.Request) []api.Response
-	// GetTombstone is storage.Store.GetTombstone of this node.
-	GetTombstone(table api.TableID, key []byte) (api.Position, error)
+	// ReadTombstone and GetAppliedIndex describe this node's store. The ExpiredValue is not compressed.
+	ReadTombstone(table api.TableID, key []byte) (storage.Tombstone, error)
+	GetAppliedIndex() uint64
 }
 
 // skipError is the reason why a write is not resubmitted. The operation continues with the next one.
@@ -45,11 +53,16 @@ func newSkipError(format string, arguments ...any) error {
 	return skipError(fmt.Sprintf(format, arguments...))
 }
 
-var errKeyChanged = errors.New("a key has changed since it was read")
+var (
+	errNeedsAttempt = errors.New("the write needs a further attempt")
+	errBehind       = api.Errorf(api.CodeRefused,
+		"this node is behind the leader, or the write's keys change too often").WithReason(api.ErrorBehind)
+)
 
 type resubmitter struct {
 	*table
 	cluster     Cluster
+	scheduler   Scheduler
 	scope       []byte
 	resubmitted *resubmissions
 	earlier     earlierLosses
@@ -57,9 +70,15 @@ type resubmitter struct {
 	run uint64
 }
 
-// ResubmitWrites repeats a page of lost writes in their original order, except that a write which has met a concurrent
-// change may follow later writes to other keys. After an error it is safe to call again.
+// ResubmitWrites repeats a page of lost writes in their original order. After an error it is safe to call again.
 func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.ResubmitQuery) (lostlist.Resubmission, error) {
+	return ResubmitWithScheduler(ctx, cluster, systemScheduler{}, query)
+}
+
+// ResubmitWithScheduler is ResubmitWrites for the simulator.
+func ResubmitWithScheduler(
+	ctx context.Context, cluster Cluster, scheduler Scheduler, query lostlist.ResubmitQuery,
+) (lostlist.Resubmission, error) {
 	page := lostlist.Resubmission{Results: []lostlist.Result{}}
 	t, err := openTable(ctx, cluster, query.Epoch)
 	if err == nil {
@@ -68,8 +87,8 @@ func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.Resubmi
 	if err != nil {
 		return page, err
 	}
-	r := &resubmitter{table: t, cluster: cluster, scope: []byte(cmp.Or(query.Scope, "majority"))}
-	r.run = rand.Uint64()
+	r := &resubmitter{table: t, cluster: cluster, scheduler: scheduler, scope: []byte(cmp.Or(query.Scope, "majority"))}
+	r.run = scheduler.DrawRandom()
 	if r.resubmitted, err = t.readResubmissions(); err != nil {
 		return page, err
 	}
@@ -82,13 +101,13 @@ func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.Resubmi
 		}
 		pending = writeGroup{}
 	}
-	deadline := time.Now().Add(maxPageDuration)
+	deadline := scheduler.GetTime().Add(maxPageDuration)
 	page.Next, err = t.scanWrites(query.Cursor, func(write *storedWrite) bool {
 		if !pending.accepts(write) {
 			flushGroup()
 		}
 		pending.addWrite(write)
-		return writeErr == nil && len(page.Results)+len(pending.tasks) < maxPageWriteCount && time.Now().Before(deadline)
+		return writeErr == nil && len(page.Results)+len(pending.tasks) < maxPageWriteCount && scheduler.GetTime().Before(deadline)
 	})
 	flushGroup()
 	// The failure of a write precedes that of the scan, which continues to the next index.
@@ -133,15 +152,18 @@ func (r *resubmitter) findCommitted(t *task) error {
 		return nil
 	}
 	outcome, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindOutcome, ID: t.write.ID, User: t.write.user})
-	if err != nil || outcome.Outcome != api.OutcomeCommitted {
+	if err != nil || outcome.Outcome == api.OutcomeLost {
 		return err
 	}
-	// A concurrent operation may have resubmitted it, and later writes then build on that.
+	// A concurrent operation may have resubmitted it, and later writes then build on that. A fence hides it from OUTCOME.
 	if err := r.readMark(t); err != nil {
 		return err
 	}
-	t.state = lostlist.ResultCommitted
-	t.position = outcome.Version
+	if outcome.Outcome == api.OutcomeCommitted {
+		t.state, t.position = lostlist.ResultCommitted, outcome.Version
+	} else if t.mark.Version != (api.Position{}) {
+		t.state, t.position = lostlist.ResultCommitted, t.mark.Version
+	}
 	return nil
 }
 
@@ -173,7 +195,6 @@ func (r *resubmitter) prepareAttempt(t *task) {
 // reviewAttempt looks for a concurrent operation's resubmission. A receipt may be its, with another plan. And a newer
 // version may be this very write, from that operation or from its client.
 func (r *resubmitter) reviewAttempt(t *task) {
-	_, isSkipped := errors.AsType[skipError](t.err)
 	switch {
 	case t.state == lostlist.ResultResubmitted:
 		if err := r.readMark(t); err != nil {
@@ -181,8 +202,10 @@ func (r *resubmitter) reviewAttempt(t *task) {
 		} else if !bytes.Equal(t.mark.Value, t.plan.Encode()) {
 			t.state = lostlist.ResultCommitted
 		}
-	case isSkipped && t.write.err == nil && r.findCommitted(t) == nil && t.state != "":
-		t.err = nil
+	case t.isSkipped() && t.write.err == nil:
+		if err := r.findCommitted(t); err != nil || t.state != "" {
+			t.err = err
+		}
 	}
 }
 
@@ -207,6 +230,9 @@ func (r *resubmitter) buildRequest(t *task) error {
 	request.Since = write.position
 	mark := api.Operation{Condition: api.IfAbsent, Table: r.name, Key: write.encodeResubmissionKey(), Value: plan.Encode()}
 	request.Operations = append(plan.operations, mark)
+	if err := request.ValidateStored(); err != nil {
+		return newSkipError("it exceeds a limit together with its expired rows: %s", err.Message)
+	}
 	t.request = request
 	t.plan = plan
 	return nil
@@ -217,28 +243,28 @@ func (t *task) acceptResponse(response *api.Response) {
 	case response.Error != nil:
 		t.err = t.plan.classifyError(response.Error)
 	case response.Receipt.Replayed:
-		t.err = errKeyChanged // The next attempt finds the client's own write.
+		t.err = errNeedsAttempt // The next attempt finds the client's own write.
 	default:
 		t.state = lostlist.ResultResubmitted
 		t.position = response.Receipt.Position
 	}
 }
 
-// classifyError returns errKeyChanged, a skipError, or else reply.
+// classifyError returns errNeedsAttempt, a skipError, or else reply.
 func (p *writePlan) classifyError(reply *api.Error) error {
 	switch {
 	case reply.Code == api.CodeConflict:
 		offset, isCondition := reply.Conflict.Operation-1, reply.Conflict.Reason <= api.ConflictVersion
 		if offset >= len(p.operations) || (isCondition && slices.Contains(p.guardedOffsets, offset)) {
-			return errKeyChanged
+			return errNeedsAttempt
 		}
 		return newSkipError("a condition fails now: %s", reply.Message)
-	case reply.Reason == api.ErrorUnindexable:
-		return skipError(reply.Message) // The index was created after the write.
+	case reply.Reason == api.ErrorUnindexable, reply.Reason == api.ErrorEarlierConflict:
+		return skipError(reply.Message)
 	case reply.Reason == api.ErrorStaleSince:
 		return newSkipError("its ID may be forgotten, so its client may have repeated it or cancelled it")
 	case reply.Reason == api.ErrorReusedID:
-		return errKeyChanged // The next attempt finds the write that has taken the ID.
+		return errNeedsAttempt // The next attempt finds the write that has taken the ID.
 	case reply.Reason == api.ErrorCancelled:
 		return newSkipError("its request ID was cancelled")
 	default:

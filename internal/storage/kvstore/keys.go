@@ -23,7 +23,7 @@ import (
 //	                                         retention state (not in version 1, which is upgraded in place)
 //	'q' last_index:u64                       retention clock, then a block of request records
 //	'r' table:u32 key                        version, expiry time, data; or, in version 3, a rowPointer to that
-//	't' table:u32 key                        as a row without data: a tombstone; see logentry.Catalog
+//	't' table:u32 key                        as a row: a tombstone; see logentry.Catalog, and tombstones.go for its data
 //	'w' index:u64                            a frame with the undecided write at that index (intent)
 //	'x' table:u32 expires_at:u64 key         (empty) stale unless the row has that expiry time
 //	0xff 'c'                                 the row key below which the conversion is complete; absent afterwards

@@ -69,18 +69,6 @@ func (a *applier) readLastVersion(table api.TableID, key []byte) (version api.Po
 	return version, err
 }
 
-// GetTombstone implements storage.Store.
-func (s *Store) GetTombstone(table api.TableID, key []byte) (version api.Position, err error) {
-	err = s.useDatabase(func() error {
-		return s.database.get(encodeTableKey(prefixTombstone, table, key), func(data []byte) error {
-			value, err := decodeRow(data)
-			version = value.Version
-			return err
-		})
-	})
-	return version, err
-}
-
 // readMarker calls decode if key exists.
 func (s *Store) readMarker(key []byte, decode func(*wire.Reader)) error {
 	return s.useDatabase(func() error {

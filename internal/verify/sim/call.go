@@ -31,6 +31,8 @@ type call struct {
 	invokedEpoch uint64
 	// hasFinalErrors says that the gateway knew of api.ClusterVersion5 at invokedAt, and so did every leader of the call.
 	hasFinalErrors bool
+	// hasFinalRejections says the same of api.ClusterVersion6.
+	hasFinalRejections bool
 	// rank is the call's point in the serial order, once the oracle has found one; otherwise noRank.
 	rank int
 	// explains reports whether the state at a rank gives the response of a read or a conflict.
@@ -78,6 +80,7 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 	}
 	c.process, c.invokedEpoch = p, s.getElectedEpoch()
 	c.hasFinalErrors = p.engineView.State != nil && p.engineView.State.GetClusterVersion() >= api.ClusterVersion5
+	c.hasFinalRejections = c.hasFinalErrors && p.engineView.State.GetClusterVersion() >= api.ClusterVersion6
 	c.Done = func(*gateway.Call) {
 		c.completedAt = s.now
 		c.Ticket.Release(c.Response.Error)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // This file scripts the attempts that reach the leader after REFUSED or ABORTED has answered another under their ID.
@@ -262,7 +263,8 @@ func TestFinalErrorDuringAFenceCancelsNoMissingWrite(t *testing.T) {
 	s.waitForLeader(2)
 
 	unrelated, reuse := s.refuseDuringFence("", "y"), s.refuseDuringFence("", "x")
-	s.requireOutcome(api.OutcomeCancelled, api.KindOutcome, unrelated)
+	s.requireOutcome(api.OutcomeInDoubt, api.KindOutcome, unrelated) // No leader can tell it from the reuse.
+	s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, s.startCall("b1", unrelated))
 	s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, s.startCall("b1", reuse))
 	require.Equal(t, api.CodeUnknown, s.getClientCode(s.startCall("b1", missing)))
 	s.requireError(api.CodeUnknown, s.startCall("b1", newIDQuery(api.KindCancel, missing)))
@@ -271,6 +273,7 @@ func TestFinalErrorDuringAFenceCancelsNoMissingWrite(t *testing.T) {
 	require.True(t, s.requireSuccess(s.startCall("b1", missing)).Receipt.Replayed)
 	s.requireOutcome(api.OutcomeCommitted, api.KindOutcome, missing)
 	s.requireErrorReason(api.CodeErr, api.ErrorReusedID, s.startCall("b1", reuse))
+	s.requireOutcome(api.OutcomeCancelled, api.KindOutcome, unrelated)
 	s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, s.startCall("b1", unrelated))
 	s.requireValue("bookings", "k", "")
 }
@@ -320,4 +323,44 @@ func TestSnapshotOmitsNoSuccessfulWriteThatPrecedesItInItsPipeline(t *testing.T)
 	s.startNodes("a1")
 	s.requireError(api.CodeUnknown, calls[0])
 	s.requireValue("bookings", "k", "old")
+}
+
+// F928.
+func TestDelayedAttemptHasNoEffectAfterItsResendGotErr(t *testing.T) {
+	for name, delay := range firstAttemptDelays {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			payment := newIDWrite("", "x", "majority", newIncrement("accounts", "balance"))
+			deliver := delay(s, payment)
+			s.requireErrorText(api.CodeErr, "unknown table", s.startCall("b1", payment))
+			s.proposeOn(s.findLeader(), metadata.Command{CreateTable: &metadata.Table{Name: "accounts"}}, nil)
+			s.runFor(50 * time.Millisecond)
+			s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, deliver())
+			s.requireValue("accounts", "balance", "")
+		})
+	}
+}
+
+func TestErrThatCannotBeMadeFinalIsUnknown(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	for _, id := range []string{"timed out", "not logged"} {
+		payment := newIDWrite("", id, "majority", newIncrement("accounts", "balance"))
+		require.Equal(t, api.CodeUnknown, s.getClientCode(s.startCall("b1", payment)))
+	}
+}
+
+// F929.
+func TestOutcomeIsInDoubtWhileACancelledIDMayBeThatOfAMissingWrite(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+	heal := s.confineLog("a1")
+	missing, _ := s.commitUnsafeWrite("c1", "x", "1")
+	s.killNodes("a1,c1")
+	heal()
+	s.waitForLeader(2)
+	s.refuseDuringFence("alice", "x")
+	s.requireOutcome(api.OutcomeInDoubt, api.KindOutcome, missing)
+	s.restartUntilLifted("a1,c1")
+	s.requireOutcome(api.OutcomeCommitted, api.KindOutcome, missing)
 }

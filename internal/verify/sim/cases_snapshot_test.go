@@ -160,3 +160,23 @@ func TestSnapshotIsNotLostThroughANodeWithAnOutdatedState(t *testing.T) {
 	s.runFor(time.Second)
 	s.requireErrorText(api.CodeErr, api.NewerTableSuffix, s.startCall("b2", read))
 }
+
+// F929: b2 has not applied the snapshot's entry, and the next leader has restarted since.
+func TestRenewalThroughALaggingNodeIsNotLost(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.blockDelivery("b2", host.ChannelReplication)
+	renewal := api.Request{Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: time.Minute}}
+	id := s.requireSuccess(s.startCall("a1", renewal)).GetSnapshotID()
+	renewal.Snapshot = &api.SnapshotRequest{ID: id, TTL: time.Minute}
+	s.runFor(50 * time.Millisecond)
+	s.flushAndRestartNodes("a2,a3,b1,b3,c1,c2,c3")
+	s.killNodes("a1")
+	require.NotEqual(t, "b2", s.waitForLeader(2))
+	s.requireError(api.CodeRefused, s.startCall("b2", renewal))
+	s.requireError(api.CodeLost, s.startCall("b1", renewal))
+	s.network.removeAllFaults()
+	store := s.findNode("b2").process.store
+	s.requireCondition(func() bool { return store.GetApplied().Epoch == 2 })
+	renewal.SetHeldUntil(store.GetSnapshotExpiry(id))
+	s.requireSuccess(s.startCall("b2", renewal))
+}

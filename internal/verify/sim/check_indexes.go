@@ -233,9 +233,11 @@ func (o *oracle) listWrittenKeys(table string) (keys []tableKey) {
 }
 
 // findIndexConflict returns the index that has caused the conflict of c, or nil.
-func findIndexConflict(c *call) *metadata.Index {
+func findIndexConflict(c *call) *metadata.Index { return findNamedIndex(c.Response.Error.Message) }
+
+func findNamedIndex(message string) *metadata.Index {
 	return metadata.FindElement(slices.Concat(indexDefinitions, patchedIndexDefinitions), func(definition *metadata.Index) bool {
-		return strings.Contains(c.Response.Error.Message, fmt.Sprintf("index %q", definition.Name))
+		return strings.Contains(message, fmt.Sprintf("index %q", definition.Name))
 	})
 }
 

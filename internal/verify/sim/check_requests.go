@@ -41,13 +41,19 @@ func (c *call) isDenied() bool {
 	return c.Request.Origin != 0 && c.hasError(api.CodeRefused, api.CodeAborted) && c.Response.Error.CoversAllAttempts()
 }
 
+// isRejected reports whether c is a write under its client's ID for which the client gets an ERR that depends on the catalog.
+func (c *call) isRejected() bool {
+	return c.Request.Origin != 0 && c.hasError(api.CodeErr) &&
+		c.Response.Error.Reason != api.ErrorReusedID && c.Response.Error.Reason != api.ErrorStaleSince
+}
+
 // checkRequests checks that each request has one final outcome, and that no reply is about another request.
 func (o *serialOrder) checkRequests() {
 	for _, c := range o.completedCalls {
 		switch {
 		case c.isCancelled():
 			o.checkCancellation(c)
-		case c.isDenied() && c.hasFinalErrors:
+		case (c.isDenied() && c.hasFinalErrors) || (c.isRejected() && c.hasFinalRejections):
 			o.checkFinalError(c)
 		case c.Request.Kind == api.KindCancel && c.hasSucceeded() && c.Response.Outcome != api.OutcomeCommitted:
 			o.fail(CheckerFinalOutcome, "%v, which is not final", c)
@@ -98,7 +104,7 @@ func (o *serialOrder) checkReplayed(c *call) {
 	}
 	attempts := o.attempts[write.getIdentity()]
 	index := slices.IndexFunc(attempts, func(attempt *call) bool {
-		return attempt.isSubmitted && attempt.Request.Origin == write.entry.Origin
+		return attempt.isSubmitted && (attempt.Request.Origin == write.entry.Origin || write.resubmission != nil)
 	})
 	if index < 0 {
 		o.fail(CheckerFinalOutcome, "%v, but no call made that write", c)
@@ -107,6 +113,7 @@ func (o *serialOrder) checkReplayed(c *call) {
 	switch origin := attempts[index]; {
 	case !c.hasSameID(origin) || !c.hasSameOperations(origin):
 		o.fail(CheckerFinalOutcome, "%v, but that write is of %v", c, origin)
+	case write.resubmission != nil && c.Response.Receipt.Replayed == (c.Request.Origin != 0):
 	case c.Response.Receipt.Replayed != (c != origin):
 		o.fail(CheckerReplayed, "%v, and that write is of %v", c, origin)
 	case c != origin:
@@ -145,7 +152,8 @@ func (o *serialOrder) checkCancellation(c *call) {
 
 // mayHaveCancelledID reports whether a leader may have cancelled the ID of c for a final error.
 func (o *serialOrder) mayHaveCancelledID(c *call) bool {
-	hasFailed := !c.isCompleted() || c.hasError(api.CodeRefused, api.CodeAborted, api.CodeUnknown)
+	hasFailed := !c.isCompleted() || c.hasError(api.CodeRefused, api.CodeAborted, api.CodeUnknown) ||
+		(c.isRejected() && o.state.GetClusterVersion() >= api.ClusterVersion6)
 	return c.Request.Origin != 0 && hasFailed && o.state.GetClusterVersion() >= api.ClusterVersion5
 }
 
@@ -175,20 +183,9 @@ func (o *serialOrder) checkNoWriteWithID(c *call) {
 }
 
 // isAboutReuseOfMissingWrite reports whether the reply to c speaks of another request that has reused the ID of write,
-// and was invoked before write was merged. No leader could know that ID then. A CANCEL speaks of every request.
+// and was invoked before write was merged. No leader could know that ID then. CANCEL and OUTCOME speak of every request.
 func (o *serialOrder) isAboutReuseOfMissingWrite(c *call, write *loggedWrite) bool {
-	isReuse := func(other *call) bool {
-		return other.Request.DeriveKey() == write.entry.ID && other.getIdentity() != write.getIdentity() &&
-			o.mayHaveCancelledID(other) && other.invokedAt < write.mergedAt
-	}
-	switch {
-	case !write.wasMerged || c.invokedAt >= write.mergedAt:
-		return false
-	case c.Request.Kind == api.KindOutcome:
-		return slices.ContainsFunc(o.calls, isReuse)
-	default:
-		return isReuse(c)
-	}
+	return write.wasMerged && c.invokedAt < write.mergedAt && c.getIdentity() != write.getIdentity() && o.mayHaveCancelledID(c)
 }
 
 func (o *serialOrder) checkReuse(c *call) {

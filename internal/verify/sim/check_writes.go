@@ -25,6 +25,8 @@ type serialOrder struct {
 	lost []*loggedWrite
 	// observed bounds the rank of every later linearizable call; acknowledged bounds that of STALE reads.
 	observed, acknowledged rankTimeline
+	// allowsAbsentRow selects the second evaluation of replayResubmission.
+	allowsAbsentRow bool
 }
 
 func (o *oracle) replaySerialOrder() *serialOrder {
@@ -136,6 +138,9 @@ func (o *serialOrder) replayTransaction(write *loggedWrite) {
 	o.effectiveByKey[id.key] = append(o.effectiveByKey[id.key], write)
 	o.effectiveByID[id] = append(o.effectiveByID[id], write)
 	result := o.model.evaluateTransaction(origin, write.rank, write.version)
+	if write.resubmission != nil {
+		result = o.replayResubmission(write, origin)
+	}
 	if result == nil {
 		o.fail(CheckerSerializability, "%v took effect at %v, where one of its conditions fails", origin, write.version)
 		return

@@ -99,6 +99,8 @@ type clusterConfig struct {
 	changesRoles      bool
 	// hasIndexes adds the workload of workload_indexes.go.
 	hasIndexes bool
+	// resubmits adds the losses and the operator of faults_resubmission.go.
+	resubmits bool
 }
 
 func (c *clusterConfig) listMembers() []metadata.Member {

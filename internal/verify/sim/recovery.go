@@ -173,6 +173,7 @@ func (s *simulation) runFinalRequests(version int) {
 		})
 	}
 	reads := s.requireReports(version)
+	s.requireResubmissions(version)
 	s.requireAnswers(version, []api.Request{write})
 	reads = append(reads, s.requireIndexes(version)...)
 	for _, table := range s.state.ListClientTables() {

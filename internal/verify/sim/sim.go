@@ -33,6 +33,7 @@ const (
 	CheckerIndex           Checker = "index"           // An index equals its table, and a build fails only with cause.
 	CheckerLossRecord      Checker = "loss_record"     // P5: loss records name exactly the lost writes.
 	CheckerLostWrites      Checker = "lost_writes"     // P5: the list of lost writes is true, and complete if it says so.
+	CheckerResubmission    Checker = "resubmission"    // A resubmission keeps the original order, and a skip has a cause.
 	CheckerAwait           Checker = "await"           // P5: LOST and ABORTED are true.
 	CheckerOutcome         Checker = "outcome"         // OUTCOME is true.
 	CheckerSerializability Checker = "serializability" // One serial order respects real time and explains every result.
@@ -106,6 +107,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 		config.control.TrustClocks = true
 		config.groupDelay = drawElement(random, config.groupDelay, 15*time.Millisecond)
 	}
+	config.resubmits = seed >= firstResubmissionSeed && seed%resubmissionSeedInterval < resubmissionSeedCount
 	s := newSimulation(config, random, trace)
 	s.upgrade = newUpgrade(seed)
 	clients := newWorkload(s)
@@ -120,11 +122,15 @@ func (s *simulation) runRandomFaults(clients *workload) {
 			s.fail(CheckerCrash, "panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
+	defer s.stopResubmissions()
 	s.schedule(0, clients.runBursts)
 	faults := newFaultInjector(clients)
 	if s.config.hasIndexes {
 		clients.startIndexWorkload()
 		faults.triggers = append(slices.Clip(faults.triggers), "index_batch_logged")
+	}
+	if s.config.resubmits {
+		faults.startLosses()
 	}
 	s.schedule(s.random.drawDuration(0, 700*time.Millisecond), faults.runFaults)
 	if s.upgrade.random != nil {
@@ -133,6 +139,9 @@ func (s *simulation) runRandomFaults(clients *workload) {
 		})
 	}
 	s.runFor(faults.maxDuration + s.random.drawDuration(time.Second, 5*time.Second))
+	if s.config.resubmits {
+		s.runFor(3 * time.Second)
+	}
 	clients.isStopped = true
 	if s.random.drawBool(0.5) {
 		s.requireServiceWithoutOneNode()

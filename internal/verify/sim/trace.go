@@ -110,7 +110,7 @@ func formatOperation(operation *api.Operation) string {
 		text += fmt.Sprintf(" TTL %d", operation.TTLSeconds)
 	}
 	return text + formatFieldConditions(operation) + [...]string{"", " IFABSENT", " IFVERSION " +
-		operation.Version.String(), " IFEXISTS"}[operation.Condition]
+		operation.Version.String(), " IFEXISTS", " IFTOMBSTONE", " IFLASTREPLACED"}[operation.Condition]
 }
 
 // formatID shows the key, as the log does.

@@ -18,7 +18,8 @@ const customScopeName = "custom"
 // workload plays the clients. They send short bursts, each on one connection, to a few contended keys.
 type workload struct {
 	*simulation
-	keyCount int
+	// The clients use keyCount keys from keyOffset on.
+	keyCount, keyOffset int
 	// scopes holds names and scope texts; "" selects the table's default.
 	scopes         []string
 	ttlProbability float64
@@ -178,7 +179,7 @@ func (w *workload) drawTableName() []byte {
 
 // drawKey prefers the first keys.
 func (w *workload) drawKey() []byte {
-	return fmt.Append(nil, "k", w.random.IntN(1+w.random.IntN(w.keyCount)))
+	return fmt.Append(nil, "k", w.keyOffset+w.random.IntN(1+w.random.IntN(w.keyCount)))
 }
 
 func (w *workload) addConsistency(request api.Request) api.Request {
