@@ -13,7 +13,7 @@ An allowed write pays one comparison. A login pays a mutex and a map lookup, onc
 | What keeps a flood from displacing a change? | A rate so low that the files last for weeks; a second file | The second file. The lower rate would suppress the logins of 60,000 clients after a restart |
 | What if the disk fails? | Refuse requests; continue and report | Continue. Otherwise a full log disk stops the bookings. The gap is stated in the file, a metric and the process's log |
 | Which library rotates? | lumberjack; its fork timberjack, which adds rotation by time | lumberjack, because only the size matters |
-| Is the name of an unknown user recorded? | It may be a mistyped password | Yes. A router cannot tell which users exist, and the names show what an attack tries |
+| Is the name of an unknown user recorded? | It may be a mistyped password | At first it was, because a router cannot tell which users exist. No longer: [F959](bugs/f959-passwords-and-controls-in-output.md) |
 | What is an export? | A command by which `quorate export` announces itself; a scan of a snapshot | The scan, because another program would not announce itself |
 
 **A detail of the library.** lumberjack opens a file that it has created or rotated without `O_APPEND`, so a router would overwrite the lines of its successor during a takeover.
@@ -29,3 +29,5 @@ a denied export as `ok`. And a reader could have invented IDs to use up the quot
 `"count":433400`, 22 KB in all. With that disk full, commands still succeeded, the router logged the error, and the first line afterwards had `"lost_lines_before":91`. The main job was not timed.
 
 **Tests.** `TestAuditLogRecordsEachKindOfAction` (`tests/cli`) and those of `internal/base/audit`, all model-written.
+
+The writer now appends by itself, and uses the library only to rotate: [F957](bugs/f957-audit-records-displaced.md).

@@ -158,8 +158,9 @@ func (f *forwarder) setState(state *metadata.State) {
 		}
 	}
 	r.addresses.setMembers(addresses)
-	r.isStateOutdated = r.isStateOutdated || previous == nil || !slices.Equal(previous.Members, state.Members) ||
-		!maps.Equal(previous.RemovedNames, state.RemovedNames) || !maps.Equal(previous.FormerLeaders, state.FormerLeaders)
+	r.isStateOutdated = r.isStateOutdated || previous == nil || previous.ClusterVersion != state.ClusterVersion ||
+		!slices.Equal(previous.Members, state.Members) || !maps.Equal(previous.RemovedNames, state.RemovedNames) ||
+		!maps.Equal(previous.FormerLeaders, state.FormerLeaders)
 }
 
 // GetNextBatchTime implements service.Forwarder.

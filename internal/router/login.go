@@ -179,6 +179,7 @@ func (r *Router) publishState() {
 	state := &metadata.State{ClusterID: r.dialer.pin.GetID(), Leader: api.NoNode, Tables: r.catalog.listTables()}
 	if cluster := r.forwarder.state; cluster != nil {
 		state.Members, state.RemovedNames, state.FormerLeaders = cluster.Members, cluster.RemovedNames, cluster.FormerLeaders
+		state.ClusterVersion = cluster.ClusterVersion
 	}
 	for name, logins := range *r.logins.Load() {
 		user := logins[0].user

@@ -10,4 +10,4 @@
 Before cluster version 6 it is omitted, because the next page may go to a node or a router of 0.5.0. A cursor without it is still accepted, so paging continues across `upgrade finalize`.
 Other bounds or the other direction are no error: the cursor is a position in the index, and the result is then right for that query.
 
-**Test.** `TestCursorBelongsToOneIndexOfOneTable` in `internal/codec/index`.
+**Test.** `TestCursorBelongsToOneIndexOfOneTable` in `internal/codec/index`, and `TestRouterRejectsTheCursorOfAnotherIndex`. The first version of the fix missed routers, whose front end did not know the cluster version.

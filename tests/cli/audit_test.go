@@ -116,6 +116,20 @@ func (s auditedServer) waitForRecords(expectedRecords ...audit.Record) {
 	}
 }
 
+func TestReadersConsumerIsNoAdministrativeChange(t *testing.T) {
+	t.Parallel()
+	node, router := startAuditedServers(t)
+	for _, server := range []auditedServer{node, router} {
+		server.logIn("reader").runCommand("changes", "--table", "sailings", "--consumer", "mine")
+		server.logIn("reader").runCommand("consumer", "drop", "mine")
+		server.waitForRecords(audit.Record{Event: "admin", User: "reader", Operation: "consumer.drop", Argument: `{"name":"mine"`, Result: "ok"})
+		content, err := os.ReadFile(server.logPath + audit.ChangesSuffix)
+		require.NoError(t, err)
+		require.NotContains(t, string(content), "consumer.drop")
+	}
+	require.NotContains(t, node.logIn("root").runCommand("status", "--json"), "consumer.drop")
+}
+
 func TestAuditLogRecordsEachKindOfAction(t *testing.T) {
 	t.Parallel()
 	node, router := startAuditedServers(t)
@@ -130,7 +144,9 @@ func TestAuditLogRecordsEachKindOfAction(t *testing.T) {
 		reader.requireFailure("NOPERM", "get", "salaries", "secret-key")
 		reader.requireFailure("NOPERM", "changes", "--table", "salaries")
 		reader.requireFailure("NOPERM", "table", "drop", "salaries", "--yes")
-		require.Contains(t, server.sendCommands([]string{"AUTH", forgedName, auditPassword}), "NOAUTH")
+		require.Contains(t, server.sendCommands([]string{"AUTH", auditPassword, "root"}), "NOAUTH")
+		require.Contains(t, server.sendCommands([]string{"AUTH", "reader", "wrong"}), "NOAUTH")
+		require.Contains(t, server.sendCommands([]string{"AUTH", "reader", auditPassword}, []string{"GET", forgedName, "k"}), "NOPERM")
 		require.Contains(t, server.sendCommands([]string{"GET", "sailings", "secret-key"}), "NOAUTH")
 		require.Contains(t, server.sendRequest("unknown", "/v1/status", ""), "NOAUTH")
 		require.Contains(t, server.sendRequest(user, "/v1/get", `{"table": "sailings", "key": "secret-key"}`), "NOPERM")
@@ -141,8 +157,9 @@ func TestAuditLogRecordsEachKindOfAction(t *testing.T) {
 		server.waitForRecords(
 			audit.Record{Event: "login", User: "reader", Result: "ok"},
 			audit.Record{Event: "login", User: user, Result: "ok"},
-			audit.Record{Event: "login", User: forgedName, Result: "NOAUTH"},
-			audit.Record{Event: "login", User: "unknown", Result: "NOAUTH"},
+			audit.Record{Event: "login", User: audit.UnknownUser, Result: "NOAUTH"},
+			audit.Record{Event: "login", User: "reader", Result: "NOAUTH"},
+			audit.Record{Event: "denial", User: "reader", Operation: "read", Table: forgedName, Result: "NOPERM"},
 			audit.Record{Event: "denial", Result: "NOAUTH"},
 			audit.Record{Event: "denial", User: "reader", Operation: "write", Result: "NOPERM"},
 			audit.Record{Event: "denial", User: "reader", Operation: "read", Table: "salaries", Result: "NOPERM"},
@@ -161,7 +178,7 @@ func TestAuditLogRecordsEachKindOfAction(t *testing.T) {
 	}
 	node.waitForRecords(
 		audit.Record{Event: "login", User: "reader", ViaRouter: true, Result: "ok"},
-		audit.Record{Event: "login", User: forgedName, ViaRouter: true, Result: "NOAUTH"},
+		audit.Record{Event: "login", User: audit.UnknownUser, ViaRouter: true, Result: "NOAUTH"},
 		audit.Record{Event: "denial", User: "reader", ViaRouter: true, Operation: "write", Result: "NOPERM"},
 		audit.Record{Event: "export", User: "reader", ViaRouter: true, Operation: "read", Table: "sailings", Result: "ok"},
 		audit.Record{Event: "admin", User: "root", Operation: "user.drop", Argument: `{"name":"user1"`, Result: "ok"},

@@ -81,6 +81,24 @@ func TestHTTPClientOfARouterRidesThroughAFailover(t *testing.T) {
 	require.NotEmpty(t, page["changes"])
 }
 
+func TestRouterRejectsTheCursorOfAnotherIndex(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1}
+	c := &httpClient{t: t, address: clustertest.StartCluster(t, options).GetManifest().Routers[0].HTTPAddress}
+	for _, name := range []string{"teu", "price"} {
+		c.requireStatus(http.StatusOK, "put", `{"table": "bookings", "key": "`+name+`", "value": {"teu": 1, "price": 2}}`)
+		c.requireStatus(http.StatusOK, "admin/index.create", `{"table": "bookings", "name": "`+name+`", "fields": ["/`+name+`"]}`)
+	}
+	var page map[string]any
+	require.Eventually(t, func() bool {
+		_, page = c.sendRequest("query", strings.NewReader(`{"table": "bookings", "index": "price", "limit": 1}`))
+		return page["next"] != nil
+	}, time.Minute, 10*time.Millisecond)
+	const query = `{"table": "bookings", "index": %q, "cursor": %q}`
+	require.Len(t, c.requireStatus(http.StatusOK, "query", fmt.Sprintf(query, "price", page["next"]))["rows"], 1)
+	c.requireStatus(http.StatusBadRequest, "query", fmt.Sprintf(query, "teu", page["next"]))
+}
+
 func TestHTTPThroughARouterHasOnlyTheUsersRights(t *testing.T) {
 	t.Parallel()
 	options := devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1}

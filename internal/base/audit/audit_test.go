@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -85,6 +86,28 @@ func TestRotationKeepsTheChanges(t *testing.T) {
 	require.Equal(t, testChange.Operation, readLines(t, path+ChangesSuffix)[0].Operation)
 }
 
+func TestFailureToOpenRotatesNothing(t *testing.T) {
+	l, path := openWithoutWriter(t, slog.New(slog.DiscardHandler))
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Mkdir(path, 0o700)) // It exists, but cannot be opened, as without a free descriptor.
+	l.Add(testChange)
+	l.writeQueue(false)
+	require.DirExists(t, path)
+	require.EqualValues(t, 1, l.records.lostLineCount)
+}
+
+func TestRotationKeepsASymbolicLink(t *testing.T) {
+	l, path := openWithoutWriter(t, slog.New(slog.DiscardHandler))
+	target := filepath.Join(t.TempDir(), "target.jsonl")
+	require.NoError(t, errors.Join(os.Rename(path, target), os.Truncate(target, 1<<20), os.Symlink(target, path)))
+	l.Add(testChange)
+	l.writeQueue(false)
+	require.Len(t, readLines(t, target), 1)
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(target), "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 2)
+}
+
 func TestFailingDiskIsReported(t *testing.T) {
 	var output bytes.Buffer
 	l, path := openWithoutWriter(t, slog.New(slog.NewTextHandler(&output, nil)))
@@ -97,6 +120,7 @@ func TestFailingDiskIsReported(t *testing.T) {
 	require.Contains(t, output.String(), "operation=table.drop")
 
 	require.NoError(t, os.Remove(directory))
+	require.NoError(t, os.Mkdir(directory, 0o700))
 	l.Add(testChange)
 	l.writeQueue(false)
 	content, err := os.ReadFile(path)

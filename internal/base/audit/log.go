@@ -6,17 +6,14 @@
 package audit
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
-	"gopkg.in/natefinch/lumberjack.v2"
 )
 
 const (
@@ -157,7 +154,7 @@ func (l *Log) writeQueue(endsWindow bool) {
 	}
 	// Each batch opens the files again, in append mode. So a router shares them with its successor, and a file that an
 	// operator has moved is replaced.
-	l.reportFailure(errors.Join(l.records.output.Close(), l.changes.output.Close()))
+	l.reportFailure(errors.Join(l.records.close(), l.changes.close()))
 }
 
 func (l *Log) reportFailure(err error) {
@@ -165,43 +162,4 @@ func (l *Log) reportFailure(err error) {
 		l.lostCount.Inc()
 		l.failureLog.Do(func() { l.logger.Error("cannot write the audit log", "error", err) })
 	}
-}
-
-// file is a rotating file that states its own gaps.
-type file struct {
-	output *lumberjack.Logger
-	// lostLineCount lines have failed since the last one that was written.
-	lostLineCount uint64
-	// isTorn says that a full disk has taken only the start of a line.
-	isTorn bool
-}
-
-func openFile(path string, mebibytes int) (*file, error) {
-	// The library would open the file only at the first line, and would rename a directory at path.
-	created, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return &file{output: &lumberjack.Logger{Filename: path, MaxSize: mebibytes, MaxBackups: rotatedFileCount}}, created.Close()
-}
-
-func (f *file) writeLine(next line) error {
-	encoded, _ := json.Marshal(struct { // Every field has a JSON form.
-		line
-		LostLineCount uint64 `json:"lost_lines_before,omitempty"`
-	}{next, f.lostLineCount})
-	if f.isTorn {
-		encoded = append([]byte{'\n'}, encoded...)
-	}
-	encoded = append(encoded, '\n')
-	byteCount, err := f.output.Write(encoded)
-	if byteCount > 0 {
-		f.isTorn = encoded[byteCount-1] != '\n'
-	}
-	if err != nil {
-		f.lostLineCount++
-		return err
-	}
-	f.lostLineCount = 0
-	return nil
 }

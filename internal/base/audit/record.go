@@ -31,13 +31,16 @@ const (
 	ResultSuppressed = "suppressed"
 )
 
+// UnknownUser replaces a name that is no known user's, because it may be a password that was typed in the wrong field.
+const UnknownUser = "(unknown)"
+
 // A line holds at most that many bytes of a name, of any other text, and of the argument of a change.
 const maxNameBytes, maxTextBytes, maxChangeArgumentBytes = 128, 512, 8192
 
 // Record is one action of a client. It has no field for a password, a key or a value.
 type Record struct {
 	Event string `json:"event"`
-	// User is empty for an anonymous client. In a failed login it is any text.
+	// User is empty for an anonymous client. In a failed login it may be UnknownUser.
 	User    string     `json:"user"`
 	Address netip.Addr `json:"address"`
 	// ViaRouter says that the action arrived on a router's link. Address is then the router's.

@@ -119,8 +119,8 @@ func (l *link) newAuditRecord(user string) audit.Record {
 
 func (l *link) auditLogin(user, operation string, err error) {
 	record := l.newAuditRecord(user)
-	record.Event, record.Operation = audit.EventLogin, operation
-	l.server.service.GetAuditLog().Add(record.WithResult(err))
+	record.Operation = operation
+	l.server.service.AuditLogin(record, err)
 }
 
 // verifyLogin also asks the leader, because a node that is behind may accept an old password, or the right one under its

@@ -1,11 +1,11 @@
 package service
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/audit"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // This file decides which actions reach the audit log. It serves every protocol, on nodes and on routers.
@@ -24,9 +24,6 @@ var (
 		api.AdminScopeAdvise,
 	}
 )
-
-// GetAuditLog returns Config.Audit.
-func (s *Service) GetAuditLog() *audit.Log { return s.config.Audit }
 
 func isDenial(err error) bool { return HasCode(err, api.CodeNoPerm) || HasCode(err, api.CodeNoAuth) }
 
@@ -58,8 +55,13 @@ func (s *Service) AuditRequest(client audit.Record, request *api.Request, err er
 	s.config.Audit.Add(client.WithResult(nil))
 }
 
-func (s *Service) auditLogin(name string, address netip.Addr, err error) {
-	s.config.Audit.Add(audit.Record{Event: audit.EventLogin, User: name, Address: address}.WithResult(err))
+// AuditLogin completes and records a login with the result err. A router knows only the users that have logged in there.
+func (s *Service) AuditLogin(record audit.Record, err error) {
+	if state := s.GetState(); err != nil && (state == nil || state.FindUser(record.User) == nil) {
+		record.User = audit.UnknownUser
+	}
+	record.Event = audit.EventLogin
+	s.config.Audit.Add(record.WithResult(err))
 }
 
 func (a Access) newAuditRecord(operation string) audit.Record {
@@ -75,6 +77,10 @@ func (a Access) auditOperation(operation string, body []byte, err error) {
 	if isDenial(err) || slices.Contains(routineOperations, record.Operation) {
 		a.service.AuditDenial(record, err)
 		return
+	}
+	// Any reader may drop its own consumer, which must not displace the administrators' changes. Only a node knows the rights.
+	if isNode := a.service.config.Propose != nil; record.Operation == api.AdminConsumerDrop {
+		isChange = isNode && auth.GetHighestRight(a.state, a.identity.Name) == auth.Admin
 	}
 	record.Event, record.IsChange = audit.EventAdmin, isChange && (err == nil || HasCode(err, api.CodeUnknown))
 	if slices.Contains(backupOperations, record.Operation) {

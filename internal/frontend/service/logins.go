@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/host"
@@ -52,7 +53,7 @@ func (s *Service) Authenticate(ctx context.Context, name, password string) (auth
 		if err == nil {
 			accepted.LastLoginName.Store(name)
 		}
-		s.auditLogin(name, accepted.GetOwner().Address, err)
+		s.AuditLogin(audit.Record{User: name, Address: accepted.GetOwner().Address}, err)
 	}
 	if HasCode(err, api.CodeNoAuth) {
 		s.CountFailedLogin()

@@ -41,6 +41,9 @@ func (c *call) recordAction(name string, body []byte, err error) {
 	if !c.hasProposed && !slices.Contains(directActions, name) {
 		return
 	}
+	if name == api.AdminConsumerDrop && auth.GetHighestRight(c.GetState(), c.user) != auth.Admin {
+		return // A reader's own consumers must not displace the operators' events.
+	}
 	message := fmt.Sprintf("%s ran %s %s through %s", cmp.Or(c.user, "An anonymous user"), name,
 		audit.RedactArgument(body), c.GetName())
 	if err != nil {
