@@ -248,7 +248,7 @@ func checkRestarts(t *testing.T, r *restartableRouter) {
 	require.NoError(t, err)
 	assert.Regexp(t, `"name":"kept".*"connection_count":([7-9]|\d\d)`, clientList.GetText())
 	_, err = insideMulti.exchange(nil)
-	require.ErrorContains(t, err, "MULTI is a Redis command")
+	require.NoError(t, err)
 	_, err = insideMulti.exchange(encodeLine("PUT sailings multi v"))
 	require.ErrorContains(t, err, "between MULTI and EXEC")
 

@@ -19,14 +19,24 @@ async function checkCommands(runCommand) {
   assert.equal(await runCommand("GET", "sailings", key), null);
 }
 
+async function checkTransactionRunsNothing(runTransaction, runCommand) {
+  const key = randomUUID();
+  await assert.rejects(runTransaction("PUT", "bookings", key, "v".repeat(300_000)), /use TXN/);
+  assert.equal(await runCommand("GET", "bookings", key), null);
+}
+
 test("ioredis", async (context) => {
   const client = new Redis(url);
   context.after(() => client.disconnect());
-  await checkCommands((...command) => client.call(...command));
+  const runCommand = (...command) => client.call(...command);
+  await checkCommands(runCommand);
+  await checkTransactionRunsNothing((...command) => client.multi().call(...command).exec(), runCommand);
 });
 
 test("node-redis", async (context) => {
   const client = await createClient({ url }).connect();
   context.after(() => client.destroy());
-  await checkCommands((...command) => client.sendCommand(command));
+  const runCommand = (...command) => client.sendCommand(command);
+  await checkCommands(runCommand);
+  await checkTransactionRunsNothing((...command) => client.multi().addCommand(command).exec(), runCommand);
 });

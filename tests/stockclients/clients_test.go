@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"log"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -56,6 +57,19 @@ func TestGoRedis(t *testing.T) {
 	require.Contains(t, page, "next")
 }
 
+func TestGoRedisTransactionRunsNothing(t *testing.T) {
+	client := redis.NewClient(&redis.Options{Addr: address, Username: user, Password: password})
+	defer client.Close()
+	key := rand.Text()
+	for range 20 {
+		_, err := client.TxPipelined(t.Context(), func(pipeline redis.Pipeliner) error {
+			return pipeline.Do(t.Context(), "PUT", "bookings", key, strings.Repeat("v", 300_000)).Err()
+		})
+		require.ErrorContains(t, err, "use TXN")
+		require.ErrorIs(t, client.Do(t.Context(), "GET", "bookings", key).Err(), redis.Nil)
+	}
+}
+
 func TestRueidis(t *testing.T) {
 	require.NotEmpty(t, address, "QUORATE_ADDRESS is not set")
 	client, err := rueidis.NewClient(rueidis.ClientOption{
@@ -66,4 +80,9 @@ func TestRueidis(t *testing.T) {
 	checkCommands(t, func(arguments ...string) (any, error) {
 		return client.Do(t.Context(), client.B().Arbitrary(arguments...).Build()).ToAny()
 	}, rueidis.Nil)
+	key := rand.Text()
+	replies := client.DoMulti(t.Context(), client.B().Multi().Build(), client.B().Arbitrary("PUT", "bookings", key, "v").Build(),
+		client.B().Exec().Build(), client.B().Arbitrary("GET", "bookings", key).Build())
+	require.ErrorContains(t, replies[2].Error(), "use TXN")
+	require.ErrorIs(t, replies[3].Error(), rueidis.Nil)
 }

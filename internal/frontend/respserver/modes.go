@@ -26,9 +26,7 @@ import (
 const authSyntax = "AUTH [user] password"
 
 var (
-	errMulti = fmt.Errorf("MULTI is a Redis command, which Quorate does not serve, and no command runs until EXEC or "+
-		"DISCARD; use %s", transactionSyntax)
-	errInsideMulti = errors.New("commands between MULTI and EXEC are not run; " +
+	errInsideMulti = errors.New("commands between MULTI and EXEC are not run, because Quorate has no Redis transactions; " +
 		"send DISCARD, and use TXN or a pipeline without a transaction")
 	errExec          = fmt.Errorf("EXEC failed, and no command since MULTI has run; use %s", transactionSyntax)
 	errOtherDatabase = errors.New("the command was not run, because an earlier SELECT failed; send SELECT 0")
@@ -57,7 +55,7 @@ func hashCredentials(name, password string) uint64 {
 func newConnectionMode() connectionMode { return connectionMode{protocol: resp.RESP2} }
 
 func addModeCommands(table map[string]*commandSpecification) {
-	table["MULTI"] = &commandSpecification{changesMode: true, run: runMulti}
+	table["MULTI"] = &commandSpecification{allowsAnonymous: true, run: runMulti}
 	table["EXEC"] = &commandSpecification{changesMode: true, runsInsideMulti: true, run: runExec}
 	table["DISCARD"] = &commandSpecification{changesMode: true, runsInsideMulti: true, run: runDiscard}
 	table["SELECT"] = &commandSpecification{changesMode: true, isHandshake: true, run: runSelect}
@@ -65,9 +63,11 @@ func addModeCommands(table map[string]*commandSpecification) {
 	table["RESET"] = &commandSpecification{allowsAnonymous: true, runsInsideMulti: true, run: runReset}
 }
 
+// runMulti succeeds even without access, and leaves the errors to the later commands. After an error from MULTI, go-redis
+// before 9.24 reuses the connection without reading the other replies of the block.
 func runMulti(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {
 	d.connection.insideMulti = true
-	return nil, errMulti
+	return newOKReply(), nil
 }
 
 func runExec(d *dispatcher, _ service.Access, _ [][]byte) ([]byte, error) {

@@ -21,7 +21,7 @@ func TestNothingRunsUntilMultiEnds(t *testing.T) {
 	client := respservertest.Dial(t, startRejectingNode(t))
 	endings := map[string]string{"EXEC": "no command since MULTI has run", "discard": "OK", "RESET": "RESET"}
 	for end, expected := range endings {
-		require.Contains(t, client.RunInline("MULTI"), "use TXN")
+		require.Equal(t, "OK", client.RunInline("MULTI"))
 		for _, command := range []string{"PUT t k v", "MULTI", "GET t k", "ADMIN status", "HELLO 3", "PING", "CANCEL r"} {
 			require.Contains(t, client.RunInline(command), "are not run")
 		}
@@ -56,12 +56,22 @@ func TestFailedAuthenticationEndsTheEarlierOne(t *testing.T) {
 		require.Regexp(t, "^-|^RESET$", client.RunInline(command+"\r\nPUT t k v"))
 		require.Contains(t, client.ReadReply(), "-NOAUTH", command)
 	}
-	for command, expected := range map[string]string{"MULTI": "are not run", "SELECT 1": "an earlier SELECT failed"} {
-		anonymous := respservertest.Dial(t, node)
-		require.Contains(t, anonymous.RunInline(command), "-NOAUTH")
-		anonymous.RunInline("AUTH app secret")
-		require.Contains(t, anonymous.RunInline("PUT t k v"), expected)
-	}
+	anonymous := respservertest.Dial(t, node)
+	require.Contains(t, anonymous.RunInline("SELECT 1"), "-NOAUTH")
+	anonymous.RunInline("AUTH app secret")
+	require.Contains(t, anonymous.RunInline("PUT t k v"), "an earlier SELECT failed")
+}
+
+// After an error from MULTI, go-redis leaves the other replies of the block for later commands (F1010).
+func TestMultiSucceedsWithoutAccess(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	node.SetState(metadata.State{Users: []metadata.User{newUser(t, "app", map[string]string{"*": "admin"})}})
+	client := respservertest.Dial(t, node)
+	require.Equal(t, "OK", client.RunInline("MULTI"))
+	require.Contains(t, client.RunInline("AUTH app secret"), "are not run")
+	require.Contains(t, client.RunInline("PUT t k v"), "are not run")
+	require.Contains(t, client.RunInline("EXEC"), "-NOAUTH")
+	require.Equal(t, "OK", client.RunInline("AUTH app secret"))
 }
 
 func TestSuppressingRepliesClosesTheConnection(t *testing.T) {
