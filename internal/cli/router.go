@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/base/loopback"
 	"github.com/tervola/quorate/internal/base/textfile"
 	"github.com/tervola/quorate/internal/base/tlsreload"
+	"github.com/tervola/quorate/internal/node/memory"
 	"github.com/tervola/quorate/internal/router"
 )
 
@@ -24,6 +25,8 @@ const (
 	routerMemoryLimit = 400 << 20
 	// routerGCHeadroom is as the server's gc_headroom.
 	routerGCHeadroom = 128 << 20
+	// The clients' connections get one part in routerConnectionDivisor of the machine's or the control group's memory.
+	routerConnectionDivisor = 4
 )
 
 // RouterCommand is `quorate router`.
@@ -62,6 +65,8 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 		options.ServerTLS = source.NewConfig()
 	}
 	options.TLSSource = source
+	totalBytes := memory.DetectTotalBytes()
+	options.ConnectionBytes = int(totalBytes / routerConnectionDivisor)
 	if options.Audit, err = audit.Open(c.AuditLog, options.Logger); err != nil {
 		return err
 	}
@@ -76,8 +81,14 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 	if c.Supervised {
 		go exitWithSupervisor()
 	}
-	go collector{routerGCHeadroom, func(int64) int64 { return routerMemoryLimit }}.run(ctx)
+	go newRouterCollector(totalBytes).run(ctx)
 	return router.Run(ctx, options)
+}
+
+// newRouterCollector keeps the garbage well within totalBytes, but does not collect continuously beside a large live heap.
+func newRouterCollector(totalBytes int64) collector {
+	limitBytes := min(routerMemoryLimit, totalBytes*5/8)
+	return collector{routerGCHeadroom, func(liveBytes int64) int64 { return max(limitBytes, liveBytes+limitBytes/8) }}
 }
 
 func (c *RouterCommand) buildOptions() (options router.Options, err error) {

@@ -19,7 +19,7 @@ func (n *node) getMaxClientDelay() time.Duration {
 }
 
 // wrapClientListener must not run once there is an instance.
-func (n *node) wrapClientListener(listener net.Listener, limits *clientlistener.Limits) net.Listener {
+func (n *node) wrapClientListener(listener net.Listener, limits *clientlistener.Limits) *clientlistener.Listener {
 	wrapped := clientlistener.New(listener.(*net.TCPListener), n.getMaxClientDelay(), limits)
 	n.clientListeners = append(n.clientListeners, wrapped)
 	return wrapped

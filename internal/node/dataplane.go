@@ -120,6 +120,7 @@ func (d *dataPlane) newFrontend() *frontend.Node {
 	return frontend.NewNode(frontend.Config{
 		Service: service.Config{
 			Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RunAfterPass: loop.RunAfterPass,
+			Memory:           d.engine.GetMemory(),
 			InputBudgetBytes: budget.ScaleQueue(service.DefaultInputBudgetBytes),
 			// Unsent replies may reach twice their budget.
 			OutputBudgetBytes: budget.ScaleQueue(2*service.DefaultOutputBudgetBytes) / 2,

@@ -30,7 +30,9 @@ func (n *node) newHTTPServer() *http.Server {
 		}
 	}), n.logger)
 	server.ConnContext = func(_ context.Context, connection net.Conn) context.Context {
-		return httpapi.NewConnectionContext(clientlistener.AdoptHTTPConnection(connection))
+		accepted := clientlistener.AdoptHTTPConnection(connection)
+		accepted.ExpectHeader()
+		return httpapi.NewConnectionContext(accepted)
 	}
 	return server
 }

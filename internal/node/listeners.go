@@ -58,7 +58,8 @@ func (n *node) startServers(ctx context.Context) (stop func(), err error) {
 		Settings: "lease=" + n.options.Control.WithDefaults().Lease.String(),
 	})
 	var servers sync.WaitGroup
-	limits := clientlistener.NewLimits(descriptors.Divide(descriptors.GetLimit()).Clients)
+	limits := clientlistener.NewLimitsWithin(descriptors.Divide(descriptors.GetLimit()).Clients,
+		clientlistener.Memory{LimitBytes: n.options.Memory.GetConnectionBytes(), IsTLS: n.options.TLS != nil})
 	n.clientTLS = linkserver.RequestRouterCertificate(fairshare.LimitHandshakes(n.options.TLS.NewConfig()))
 	if clientListener != nil {
 		clientListener = n.wrapClientListener(clientListener, limits)
@@ -66,7 +67,8 @@ func (n *node) startServers(ctx context.Context) (stop func(), err error) {
 	}
 	httpServer := n.newHTTPServer()
 	if httpListener != nil {
-		httpListener = n.wrapClientListener(httpListener, limits)
+		wrapped := n.wrapClientListener(httpListener, limits)
+		wrapped.IsHTTP, httpListener = true, wrapped
 		servers.Go(func() { n.serveHTTP(httpServer, httpListener) })
 	}
 	return func() {

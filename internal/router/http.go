@@ -126,6 +126,7 @@ func (r *Router) newHTTPServer(socket *net.TCPListener, limits *clientlistener.L
 		return nil
 	}
 	s := &httpServer{router: r, listener: clientlistener.New(socket, r.getMaxInputAge(), limits)}
+	s.listener.IsHTTP = true
 	monitoring := httpapi.NewMonitoringMux(r.metrics.registry, nil, r.checkReadiness, r.options.Pprof)
 	apiHandler := httpapi.New(httpapi.Config{Service: r.service, AllowedHosts: r.listHostNames(), ReviewLogin: s.reviewLogin})
 	getLimits := func() (maxBusy, maxAge time.Duration) { return r.getMaxUnstampedWait(), r.getMaxInputAge() }

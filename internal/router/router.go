@@ -42,6 +42,8 @@ const (
 	inputBudgetBytes, outputBudgetBytes = 48 << 20, 32 << 20
 	// readBufferBytes bounds the large buffers in which late input is read.
 	readBufferBytes = 4 << 20
+	// reservableBytes is the limit of the router's fairshare.Memory.
+	reservableBytes = 64 << 20
 )
 
 var errNotConnected = errors.New("no node has answered yet")
@@ -61,6 +63,8 @@ type Options struct {
 	// RequireAuth rejects anonymous clients even while the cluster has no users. RequireHTTPAuth does so on
 	// HTTPAddress alone.
 	RequireAuth, RequireHTTPAuth bool
+	// ConnectionBytes, unless 0, bounds the memory of the clients' connections.
+	ConnectionBytes int
 	// TakesOver replaces the router that serves ListenAddress, if there is one, and keeps its connections open.
 	TakesOver bool
 	// OnTakeover, if set, gets the ID of the process that is replacing this one.
@@ -130,6 +134,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 	r.service = service.New(service.Config{
 		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RunAfterPass: loop.RunAfterPass,
 		RequireAuth: options.RequireAuth, Audit: options.Audit,
+		Memory:       fairshare.NewMemory(reservableBytes),
 		MaxCallBytes: callBudgetBytes, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,
 	}, &backend{r.forwarder, newFeed(r), r})
 	r.server = respserver.New(r.service, respserver.Config{

@@ -67,7 +67,8 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 		return err
 	}
 	defer r.loop.Close()
-	limits := clientlistener.NewLimits(descriptors.GetLimit() - upstreamCount - otherDescriptorCount)
+	limits := clientlistener.NewLimitsWithin(descriptors.GetLimit()-upstreamCount-otherDescriptorCount,
+		clientlistener.Memory{LimitBytes: options.ConnectionBytes, IsTLS: options.ServerTLS != nil})
 	sockets.limits = limits
 	serverTLS := fairshare.LimitHandshakes(options.ServerTLS)
 	if sockets.http == nil && options.HTTPAddress != "" {

@@ -92,12 +92,12 @@ func (p *Pool) GetTotal() int {
 	return p.held.total
 }
 
-// RevokeExcess revokes one hold if more than keptCount are at least minAge old, and reports whether it has.
-func (p *Pool) RevokeExcess(keptCount int, minAge time.Duration) bool {
+// RevokeExcess revokes one hold if those that are at least minAge old exceed keptAmount, and reports whether it has.
+func (p *Pool) RevokeExcess(keptAmount int, minAge time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	latestStart := time.Now().Add(-minAge)
-	if p.held.total <= keptCount || (minAge > 0 && p.countOldHolds(latestStart, keptCount+1) <= keptCount) {
+	if p.held.total <= keptAmount || (minAge > 0 && p.sumOldHolds(latestStart, keptAmount+1) <= keptAmount) {
 		return false
 	}
 	victim := p.findVictim()
@@ -108,17 +108,17 @@ func (p *Pool) RevokeExcess(keptCount int, minAge time.Duration) bool {
 	return true
 }
 
-// countOldHolds counts the holds that began at or before latestStart, up to maxCount.
-func (p *Pool) countOldHolds(latestStart time.Time, maxCount int) (count int) {
+// sumOldHolds sums the holds that began at or before latestStart, up to maxAmount.
+func (p *Pool) sumOldHolds(latestStart time.Time, maxAmount int) (amount int) {
 	for _, holds := range p.holds {
-		for element := holds.Front(); element != nil && count < maxCount; element = element.Next() {
+		for element := holds.Front(); element != nil && amount < maxAmount; element = element.Next() {
 			if element.Value.(*Hold).startTime.After(latestStart) {
 				break
 			}
-			count++
+			amount += element.Value.(*Hold).amount
 		}
 	}
-	return count
+	return amount
 }
 
 func (p *Pool) revokeHold(h *Hold) {

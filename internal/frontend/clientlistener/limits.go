@@ -1,12 +1,15 @@
 package clientlistener
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"net"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -18,7 +21,7 @@ import (
 //	queued      the client waits for the server, for a TLS handshake's turn or for its first login
 //	identified  it is charged to a user
 //
-// Anyone can open the first two kinds. When descriptors run out, a new connection replaces one of those if they are a
+// Anyone can open the first two kinds. When descriptors or memory run out, a new connection replaces one of those if they are a
 // flood, and otherwise waits in the accept backlog until one has moved on. Identified connections cannot take the last
 // descriptors, so a health check or a login always gets in. An identified connection is replaced only by one of a user,
 // or else an address, that has fewer. So whoever came first cannot keep more than an equal share from those who ask.
@@ -37,57 +40,67 @@ const (
 
 var errAborted = errors.New("the connection was closed to free a resource for other clients")
 
-// Limits bounds the connections of all listeners that share it.
+// Limits bounds the connections of all listeners that share it. Its amounts are sums of weights.
 type Limits struct {
 	silent, queued, identified fairshare.Pool
-	reservedCount              int
+	weights                    weights
+	// admittedWeight is totalWeight without that of closingCount connections.
+	totalWeight, admittedWeight, reservedWeight int
 	// floodEndsAt, in Unix nanoseconds, is floodSilence after the last replacement of a silent connection.
 	floodEndsAt atomic.Int64
-	// open has one element for each connection that is not closed.
-	open chan struct{}
+	// open and openWeight have the weight of each connection that is not closed.
+	open       *semaphore.Weighted
+	openWeight atomic.Int64
+	headers    fairshare.Pool
+	isTLS      bool
 }
 
 // NewLimits returns Limits that allow descriptorCount connections.
-func NewLimits(descriptorCount int) *Limits {
-	admittedCount := descriptorCount - closingCount
-	reservedCount := min(max(admittedCount/reserveDivisor, minReservedCount), admittedCount/2)
-	return &Limits{
-		silent:        fairshare.Pool{Limit: descriptorCount},
-		queued:        fairshare.Pool{Limit: descriptorCount},
-		identified:    fairshare.Pool{Limit: admittedCount - reservedCount, MinAge: math.MaxInt64},
-		reservedCount: reservedCount,
-		open:          make(chan struct{}, descriptorCount),
-	}
+func NewLimits(descriptorCount int) *Limits { return NewLimitsWithin(descriptorCount, Memory{}) }
+
+// NewLimitsWithin returns Limits that allow descriptorCount connections, as far as they fit in memory.
+func NewLimitsWithin(descriptorCount int, memory Memory) *Limits {
+	l := &Limits{weights: memory.computeWeights(descriptorCount), isTLS: memory.IsTLS}
+	l.totalWeight = descriptorCount * l.weights.descriptor
+	l.admittedWeight = l.totalWeight - closingCount*l.weights.http
+	l.reservedWeight = min(max(l.admittedWeight/reserveDivisor, minReservedCount*l.weights.http), l.admittedWeight/2)
+	l.silent.Limit, l.queued.Limit = l.totalWeight, l.totalWeight
+	l.identified.Limit, l.identified.MinAge = l.admittedWeight-l.reservedWeight, math.MaxInt64
+	l.open = semaphore.NewWeighted(int64(l.totalWeight))
+	l.headers.MinAge = minHeaderAge
+	l.headers.Limit = min(cmp.Or(memory.LimitBytes/4, maxHeaderPoolBytes), maxHeaderPoolBytes)
+	return l
 }
 
-// reserveDescriptor waits until it has added an element to open.
-func (l *Limits) reserveDescriptor() {
-	if len(l.open) >= l.identified.Limit {
+// reserveWeight waits until it has added weight to open.
+func (l *Limits) reserveWeight(weight int) {
+	if int(l.openWeight.Load()) >= l.identified.Limit {
 		background.Yield() // Clients that are refused or replaced dial again, by the thousand.
 	}
-	for {
-		if len(l.open) >= cap(l.open)-closingCount {
+	for isReserved := false; !isReserved; {
+		if int(l.openWeight.Load()) >= l.admittedWeight {
 			l.replaceFloodConnection()
 		}
-		select {
-		case l.open <- struct{}{}:
-			return
-		case <-time.After(replaceInterval):
+		if isReserved = l.open.TryAcquire(int64(weight)); !isReserved {
+			ctx, cancel := context.WithTimeout(context.Background(), replaceInterval)
+			isReserved = l.open.Acquire(ctx, int64(weight)) == nil
+			cancel()
 		}
 	}
+	l.openWeight.Add(int64(weight))
 }
 
 // replaceFloodConnection ends one unidentified connection if they are a flood. A pool with most of the descriptors is.
 func (l *Limits) replaceFloodConnection() {
-	halfCount := cap(l.open) / 2
-	if l.queued.RevokeExcess(halfCount, 0) {
+	halfWeight := l.totalWeight / 2
+	if l.queued.RevokeExcess(halfWeight, 0) {
 		return
 	}
 	now, minAge := time.Now(), floodSilence
-	if now.UnixNano() < l.floodEndsAt.Load() || l.silent.GetTotal() > halfCount {
+	if now.UnixNano() < l.floodEndsAt.Load() || l.silent.GetTotal() > halfWeight {
 		minAge = minSilence
 	}
-	if l.silent.RevokeExcess(l.reservedCount/2, minAge) {
+	if l.silent.RevokeExcess(l.reservedWeight/2, minAge) {
 		l.floodEndsAt.Store(now.Add(floodSilence).UnixNano())
 	}
 }
@@ -97,7 +110,10 @@ func (l *Listener) admitConnection(ctx context.Context, c *Conn) {
 	c.Context, c.cancel = context.WithCancelCause(ctx)
 	c.listenerName = l.name
 	c.hold = &fairshare.Hold{Pool: &l.limits.silent}
-	l.limits.reserveDescriptor()
+	if c.weight = l.limits.weights.resp; l.IsHTTP {
+		c.weight, c.header.hold = l.limits.weights.http, &fairshare.Hold{Pool: &l.limits.headers, Revoke: c.Abort}
+	}
+	l.limits.reserveWeight(c.weight)
 	c.MarkSilent()
 }
 
@@ -134,7 +150,7 @@ func (c *Conn) moveHold(pool *fairshare.Pool, user string) bool {
 		return false
 	}
 	c.hold = &fairshare.Hold{Pool: pool, Revoke: c.Abort}
-	return c.hold.TryResize(fairshare.Owner{User: user, Address: c.address}, 1)
+	return c.hold.TryResize(fairshare.Owner{User: user, Address: c.address}, c.weight)
 }
 
 // Identify charges the connection to user, who is "" in a cluster without users. It reports whether that user may have
@@ -170,7 +186,9 @@ func (c *Conn) Close() error {
 	}
 	c.cancel(net.ErrClosed)
 	c.hold.Release()
-	<-c.limits.open
+	c.releaseHeader()
+	c.limits.openWeight.Add(-int64(c.weight))
+	c.limits.open.Release(int64(c.weight))
 	return err
 }
 

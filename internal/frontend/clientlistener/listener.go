@@ -40,7 +40,9 @@ type Listener struct {
 	// DefersOpen lets Accept return connections that need Conn.Open. One that is closed before that costs no system call
 	// except accept and close. Set it, before the first Accept, if connections wait for a TLS handshake. Otherwise it
 	// only adds calls. See journal/overload.md.
-	DefersOpen     bool
+	DefersOpen bool
+	// IsHTTP, which is set before the first Accept, selects the memory that a connection is charged.
+	IsHTTP         bool
 	name           string
 	limits         *Limits
 	silenceTimeout time.Duration
@@ -174,6 +176,9 @@ type Conn struct {
 	cancel         context.CancelCauseFunc
 	limits         *Limits
 	address        netip.Addr
+	// weight is what the connection counts toward limits.
+	weight int
+	header headerCharge
 	// listenerName is the class of a silent connection, so that a flood of one protocol replaces none of the other.
 	listenerName string
 	// user is a string.

@@ -56,5 +56,5 @@ func TestDeferredConnectionCanBeOpenedOrClosedUnread(t *testing.T) {
 	require.Error(t, accepted.Close())
 	_, err = client.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
-	require.Empty(t, listener.limits.open)
+	require.Zero(t, listener.limits.openWeight.Load())
 }

@@ -40,5 +40,5 @@ func TestResetBeforeOpenFailsWithoutAPanic(t *testing.T) {
 	}
 	require.Error(t, err)
 	require.NoError(t, accepted.Close())
-	require.Empty(t, listener.limits.open)
+	require.Zero(t, listener.limits.openWeight.Load())
 }

@@ -135,6 +135,8 @@ func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	} else {
 		current.access.Output = h
 		current.access.Address = address
+		current.access.Reply = current.access.NewOutputHold(current.abortConnection)
+		defer current.access.Reply.Release()
 		result, err = current.runWithBody(writer, run)
 		err = current.reviewDenial(err)
 	}

@@ -134,11 +134,11 @@ func TestLargeReadIsRefusedWhileRepliesAreUnread(t *testing.T) {
 	access, err := node.Service.GetAccess(auth.Identity{})
 	require.NoError(t, err)
 	access.Address = fairshare.ParseAddress("192.0.2.1:1") // As in httptest.
-	release, err := access.ReserveOutput(512<<20, func() {})
-	require.NoError(t, err)
+	unread := access.NewOutputHold(func() {})
+	require.Nil(t, unread.Resize(512<<20))
 	require.Equal(t, http.StatusServiceUnavailable, sendRequest(t, root, "POST /v1/get", getBody).Code)
 	require.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/put", putBody).Code)
-	release()
+	unread.Release()
 	require.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/get", getBody).Code)
 	require.Zero(t, node.Service.GetStats().OutputBytes)
 }

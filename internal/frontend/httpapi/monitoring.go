@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tervola/quorate/internal/base/loglimit"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/service"
 )
 
@@ -23,8 +24,27 @@ const (
 // NewServer returns a server that bounds what an unauthenticated client can make it hold or log.
 func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{
-		Handler: handler, ReadHeaderTimeout: headerTimeout, IdleTimeout: IdleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler: chargeHeaders(handler), ReadHeaderTimeout: headerTimeout, IdleTimeout: IdleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(loglimit.New(logger).Handler(), slog.LevelInfo),
+		// net/http would answer "OPTIONS *" itself, outside the limits that handler applies.
+		DisableGeneralOptionsHandler: true,
+	}
+}
+
+// chargeHeaders counts a request's header toward the memory of its connection.
+func chargeHeaders(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if accepted := clientlistener.FindConn(request.Context()); accepted != nil {
+			fieldCount := 0
+			for _, values := range request.Header {
+				fieldCount += len(values)
+			}
+			if !accepted.AcceptHeader(fieldCount) {
+				panic(http.ErrAbortHandler)
+			}
+			defer accepted.ExpectHeader()
+		}
+		next.ServeHTTP(writer, request)
 	}
 }
 

@@ -1,12 +1,15 @@
 package httpapi
 
 import (
-	"bytes"
 	"encoding/json"
 	"net/http"
 	"slices"
 	"strconv"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -17,6 +20,9 @@ const (
 	writeChunkBytes   = 256 << 10
 	maxEncodingBytes  = 32 << 20
 	largeMessageBytes = 16 << 10
+	// The encoding of a control character takes escapeFactor bytes. The encoder's buffer grows to the longest string in steps,
+	// which allocates up to bufferFactor times that. The conversion of a reply's values copies each twice.
+	escapeFactor, bufferFactor, conversionFactor = 6, 6, 2
 )
 
 var statusByCode = [...]int{
@@ -48,31 +54,73 @@ func (h *handler) IsCongested() bool { return h.encodingBytes.Load() > maxEncodi
 
 // writeResult writes nothing if it returns an error.
 func (e *exchange) writeResult(writer http.ResponseWriter, result any) error {
-	release, err := e.access.ReserveOutput(e.readBytes, e.abortConnection)
-	if err != nil {
+	if err := e.access.Reply.Resize(e.readBytes); err != nil {
 		return err
 	}
-	defer release()
-	var body []byte
 	e.handler.encodingBytes.Add(int64(e.readBytes))
-	err = e.runCodec(e.readBytes, func() (err error) { body, err = encodeResult(result); return err })
+	body, err := e.encodeWithinBudget(result)
 	e.handler.encodingBytes.Add(-int64(e.readBytes))
 	if e.onEncoded != nil {
 		e.onEncoded()
 	}
 	if err == nil {
-		writeBody(writer, http.StatusOK, body)
+		writeBody(writer, http.StatusOK, body...)
 	}
 	return err
 }
 
+// encodeWithinBudget charges a read's reply to the output budget at its encoded size, which is known only afterwards.
+func (e *exchange) encodeWithinBudget(result any) (body bodyParts, err error) {
+	if e.readBytes > largeMessageBytes {
+		byteCount := (escapeFactor+conversionFactor)*e.readBytes + bufferFactor*escapeFactor*min(e.readBytes, api.MaxValueBytes)
+		reservation, err := e.access.ReserveMemory(e.request.Context(), byteCount)
+		if err != nil {
+			return nil, err
+		}
+		defer reservation.Release()
+	}
+	err = e.runCodec(e.readBytes, func() (err error) { body, err = encodeResult(result); return err })
+	if err != nil || e.readBytes == 0 {
+		return body, err
+	}
+	if err := e.access.Reply.Resize(body.getSize()); err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
 // encodeResult ends with a newline. It escapes nothing for HTML, which would change the text of an embedded document.
-func encodeResult(result any) ([]byte, error) {
-	var body bytes.Buffer
-	encoder := json.NewEncoder(&body)
-	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(result)
-	return body.Bytes(), err
+// encoding/json would allocate the whole text six times, and keep its largest buffers in a pool.
+func encodeResult(result any) (body bodyParts, err error) {
+	err = jsonv2.MarshalWrite(&body, result, encodingOptions)
+	_, _ = body.Write([]byte("\n"))
+	return body, err
+}
+
+var encodingOptions = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsontext.EscapeForHTML(false), jsontext.EscapeForJS(false))
+
+// bodyParts is a buffer that grows without copying what it has. Its parts double in size, up to writeChunkBytes.
+type bodyParts [][]byte
+
+// Write implements io.Writer.
+func (b *bodyParts) Write(data []byte) (int, error) {
+	if last := len(*b) - 1; last >= 0 {
+		part := (*b)[last]
+		fittingBytes := min(len(data), cap(part)-len(part))
+		if (*b)[last] = append(part, data[:fittingBytes]...); fittingBytes < len(data) {
+			*b = append(*b, append(slices.Grow([]byte(nil), min(2*cap(part), writeChunkBytes)), data[fittingBytes:]...))
+		}
+	} else {
+		*b = bodyParts{append(make([]byte, 0, len(data)+len("\n")), data...)}
+	}
+	return len(data), nil
+}
+
+func (b bodyParts) getSize() (size int) {
+	for _, part := range b {
+		size += len(part)
+	}
+	return size
 }
 
 // addChallenge asks for a user. A browser holds back a reply with the Basic challenge while it prompts for a password,
@@ -95,21 +143,27 @@ func writeError(writer http.ResponseWriter, err *api.Error, requestID string) {
 	writeBody(writer, statusByCode[err.Code], append(body, '\n'))
 }
 
-func writeBody(writer http.ResponseWriter, status int, body []byte) {
+func writeBody(writer http.ResponseWriter, status int, body ...[]byte) {
 	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.Header().Set("Content-Length", strconv.Itoa(bodyParts(body).getSize()))
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.WriteHeader(status)
-	writeChunks(writer, body)
+	writeChunks(writer, body...)
 }
 
-func writeChunks(writer http.ResponseWriter, body []byte) {
-	controller := http.NewResponseController(writer)
-	for chunk := range slices.Chunk(body, writeChunkBytes) {
-		// Every server connection supports it, and the server clears it after the reply.
-		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := writer.Write(chunk); err != nil {
-			return
+func writeChunks(writer http.ResponseWriter, body ...[]byte) {
+	// allowedBytes may be written before the deadline.
+	controller, allowedBytes := http.NewResponseController(writer), 0
+	for _, part := range body {
+		for chunk := range slices.Chunk(part, writeChunkBytes) {
+			if allowedBytes -= len(chunk); allowedBytes < 0 {
+				// Every server connection supports it, and the server clears it after the reply.
+				_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+				allowedBytes = writeChunkBytes - len(chunk)
+			}
+			if _, err := writer.Write(chunk); err != nil {
+				return
+			}
 		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 type Access struct {
 	// Output, if set, can hold back the large reads of Execute.
 	Output gateway.Output
+	// Reply, if set, is charged for the response of Execute before that is decoded.
+	Reply *OutputHold
 	// Address is the client's, which shares the user's part of each budget with its other addresses.
 	Address  netip.Addr
 	service  *Service

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -58,22 +59,40 @@ func (b *OutputBudget) IsExceeded() bool { return b.usedBytes.Load() > b.limitBy
 // IsScarce reports whether the unsent replies exceed half of the limit.
 func (b *OutputBudget) IsScarce() bool { return b.usedBytes.Load() > b.limitBytes/2 }
 
-// ReserveOutput charges a read's reply to the output budget, until release is called.
-// If the reply stays unread while others need the budget, abort must end it.
-func (a Access) ReserveOutput(size int, abort func()) (release func(), err error) {
-	if size < LargeReplyBytes {
-		return func() {}, nil
+// OutputHold charges one read's reply to the output budget, until Release.
+type OutputHold struct {
+	budget    *OutputBudget
+	hold      fairshare.Hold
+	owner     fairshare.Owner
+	byteCount int
+}
+
+// NewOutputHold returns an empty hold. If the reply stays unread while others need the budget, abort must end it.
+func (a Access) NewOutputHold(abort func()) *OutputHold {
+	budget := &a.service.Output
+	return &OutputHold{budget: budget, hold: fairshare.Hold{Pool: &budget.Pool, Revoke: abort}, owner: a.GetOwner()}
+}
+
+// Resize sets the size of the reply, or returns ErrOutputOverload. A reply above the budget needs all of it.
+func (h *OutputHold) Resize(byteCount int) *api.Error {
+	if byteCount < LargeReplyBytes && h.byteCount == 0 {
+		return nil
 	}
-	s := a.service
-	hold := &fairshare.Hold{Pool: &s.Output.Pool, Revoke: abort}
-	if !hold.TryResize(a.GetOwner(), size) {
-		return nil, ErrOutputOverload
+	byteCount = min(byteCount, h.budget.Pool.Limit)
+	if !h.hold.TryResize(h.owner, byteCount) && byteCount > 0 {
+		return ErrOutputOverload
 	}
-	s.Output.AddBytes(size)
-	return func() {
-		s.Output.AddBytes(-size)
-		hold.Release()
-	}, nil
+	h.budget.AddBytes(byteCount - h.byteCount)
+	h.byteCount = byteCount
+	return nil
+}
+
+// Release empties the hold.
+func (h *OutputHold) Release() { _ = h.Resize(0) }
+
+// ReserveMemory waits for byteCount bytes of Config.Memory.
+func (a Access) ReserveMemory(ctx context.Context, byteCount int) (*fairshare.Reservation, error) {
+	return a.service.config.Memory.Reserve(ctx, a.identity.Name, byteCount)
 }
 
 // SetMemoryExhausted is overload.Controller.SetMemoryExhausted.

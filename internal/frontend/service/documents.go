@@ -1,10 +1,13 @@
 package service
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/document"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
 
 // checkDocumentSyntax parses the patches, IF conditions and FIELDS of a request that is within the limits of Validate.
@@ -38,6 +41,36 @@ func (s *Service) DecodeResponse(buffer []byte, fields [][]byte, response *api.R
 	if err := projectResponse(fields, response); err != nil {
 		*response = api.Response{Tag: response.Tag, Kind: response.Kind, Error: err}
 	}
+}
+
+// EstimateDecodedBytes bounds the size of response after DecodeResponse, and that of its values before fields applies.
+func EstimateDecodedBytes(fields [][]byte, response *api.Response) int {
+	byteCount := forward.EstimateResponseSize(response) + storedvalue.GetExpansion(response)
+	if fields == nil || response.Error != nil {
+		return byteCount
+	}
+	// A byte of a row appears once for each pointer to a value that contains it. Each of those is a prefix of the last.
+	nameBytes, maxCopyCount := 0, 0
+	for _, field := range fields {
+		nameBytes += len(field) + len(`"":null,`)
+		for _, character := range field {
+			if character < ' ' || character == '"' || character == '\\' {
+				nameBytes += len(`\u0000`) - 1
+			}
+		}
+		copyCount := 0
+		for _, other := range fields {
+			if bytes.HasPrefix(field, other) {
+				copyCount++
+			}
+		}
+		maxCopyCount = max(maxCopyCount, copyCount)
+	}
+	addedBytes := (maxCopyCount-1)*byteCount + nameBytes*max(len(response.Rows), 1)
+	if response.Found {
+		return byteCount + min(addedBytes, document.MaxProjectionBytes)
+	}
+	return byteCount + min(addedBytes, maxProjectedPageBytes)
 }
 
 var errValueNotJSON = api.NewConflictError(api.Conflict{Operation: 1, Reason: api.ConflictNotJSON},

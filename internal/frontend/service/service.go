@@ -43,6 +43,8 @@ type Config struct {
 	MaxCallBytes int
 	// InputBudgetBytes and OutputBudgetBytes replace their defaults, unless they are 0.
 	InputBudgetBytes, OutputBudgetBytes int
+	// Memory is the process's, for the encoding of large replies. It may be nil.
+	Memory *fairshare.Memory
 	// Propose commits a compression dictionary, and may block. If it is nil, none is trained.
 	Propose func(metadata.Command) error
 	// RequireAuth rejects anonymous clients even while the cluster has no users.

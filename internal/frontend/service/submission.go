@@ -88,7 +88,7 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 		return nil
 	})
 	defer stop()
-	response, err := a.service.ExecuteCall(callContext, call)
+	response, err := splitError(a.service.submitSingleCall(callContext, call, a.Reply)())
 	if errors.Is(context.Cause(callContext), ErrAccessChanged) { // The reply may have arrived at the same time.
 		return api.Response{Kind: request.Kind, Error: ErrAccessChanged}, ErrAccessChanged
 	}
@@ -101,7 +101,10 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 
 // ExecuteCall is SubmitSingleCall and the wait for its response. The error is a *api.Error, also in Response.Error.
 func (s *Service) ExecuteCall(ctx context.Context, call *gateway.Call) (api.Response, error) {
-	response := s.SubmitSingleCall(ctx, call)()
+	return splitError(s.SubmitSingleCall(ctx, call)())
+}
+
+func splitError(response api.Response) (api.Response, error) {
 	if response.Error != nil {
 		return response, response.Error
 	}
@@ -111,6 +114,11 @@ func (s *Service) ExecuteCall(ctx context.Context, call *gateway.Call) (api.Resp
 // SubmitSingleCall sets call.Done and submits the call, without any check. If ctx ends before the response, a write's
 // outcome is unknown and the request's byte slices may still be read.
 func (s *Service) SubmitSingleCall(ctx context.Context, call *gateway.Call) (waitForResponse func() api.Response) {
+	return s.submitSingleCall(ctx, call, nil)
+}
+
+// submitSingleCall charges the response to reply, unless that is nil.
+func (s *Service) submitSingleCall(ctx context.Context, call *gateway.Call, reply *OutputHold) func() api.Response {
 	request, idText := &api.Request{Kind: call.Request.Kind, Fields: call.Request.Fields}, call.IDText // The backend writes to call.Request.
 	result, isFromClient := make(chan api.Response, 1), call.Session != nil && !call.IsResubmission
 	call.Done = func(call *gateway.Call) {
@@ -127,6 +135,9 @@ func (s *Service) SubmitSingleCall(ctx context.Context, call *gateway.Call) (wai
 		response := api.Response{Kind: request.Kind}
 		select {
 		case response = <-result:
+			if reply != nil && reply.Resize(EstimateDecodedBytes(request.Fields, &response)) != nil {
+				return api.Response{Kind: request.Kind, Error: ErrOutputOverload}
+			}
 			s.DecodeResponse(nil, request.Fields, &response)
 		case <-ctx.Done():
 			s.abandonCall(call)

@@ -92,6 +92,9 @@ func (b Budget) GetStepBytes() int64 {
 	return b.TotalBytes * (100 - levelPercents[api.MemoryCritical]) / 100 / 4
 }
 
+// GetConnectionBytes bounds what the clients' connections keep on the heap. It is 0, for no bound, in the zero value.
+func (b Budget) GetConnectionBytes() int { return int(b.TotalBytes / 6) }
+
 // CanAllocate reports whether byteCount more stay below api.MemoryExhausted. It frees the heap's garbage if they need that.
 func (b Budget) CanAllocate(byteCount int64) bool {
 	hasRoom := func() bool {

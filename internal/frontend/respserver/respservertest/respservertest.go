@@ -20,6 +20,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/linkserver"
@@ -40,8 +41,9 @@ type Config struct {
 	DescriptorCount int
 	MaxInputAge     time.Duration
 	IsRestart       bool
-	// InputBudgetBytes is service.Config.InputBudgetBytes.
+	// InputBudgetBytes and Memory are those of service.Config.
 	InputBudgetBytes int
+	Memory           *fairshare.Memory
 	// SendRequests passes a router's batch to the leader, and Propose commits a compression dictionary.
 	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
 	Propose      func(metadata.Command) error
@@ -81,7 +83,7 @@ func Start(t testing.TB, config Config) *Node {
 	node.Node = frontend.NewNode(frontend.Config{
 		Service: service.Config{
 			Host: node.Loop, Post: node.Loop.Post, PostAndRun: node.Loop.PostAndRun, RunAfterPass: node.Loop.RunAfterPass,
-			Propose: config.Propose, InputBudgetBytes: config.InputBudgetBytes,
+			Propose: config.Propose, InputBudgetBytes: config.InputBudgetBytes, Memory: config.Memory,
 		},
 		Backend: nodebackend.Config{MaxInputAge: config.MaxInputAge, Store: config.Store},
 		Links: linkserver.Config{
