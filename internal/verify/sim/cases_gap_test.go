@@ -53,3 +53,12 @@ func (s *scenario) createGapBesideADestroyedDisk() {
 	s.requireCondition(func() bool { return s.eventCounts["orphan_gap_found"] > 0 })
 	s.requireFenceAwaits("c3")
 }
+
+// F883: only the leader knows of the gap, so the operator follows its status.
+func TestOperatorDeclaresTheDestroyedDiskThatAGapAwaits(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.createGapBesideADestroyedDisk()
+	s.declareDestroyedDisksLost()
+	s.requireLift()
+	require.Len(t, s.state.Losses, 1)
+}

@@ -112,6 +112,7 @@ func (s *simulation) declareDestroyedDisksLost() {
 			coverage.Uncertain, coverage.RollbackLimit = metadata.AllNodes, s.state.GetRollbackLimit()
 		}
 		_, nodes := s.state.Fences[i].Resolve(coverage)
+		nodes |= s.findAwaitedAfterGap(&s.state.Fences[i])
 		for _, n := range s.listMembers(func(n *node) bool { return nodes.Contains(n.slot) }) {
 			if !n.mustAccountFor(s.state.Fences[i].Predecessors[n.slot]) {
 				awaited = awaited.With(n.slot)
@@ -122,6 +123,18 @@ func (s *simulation) declareDestroyedDisksLost() {
 		s.declareLost(n)
 	}
 	s.schedule(time.Second, s.declareDestroyedDisksLost)
+}
+
+// findAwaitedAfterGap returns the replaced nodes of fence that the leader's status names, once a merge has found a gap.
+func (s *simulation) findAwaitedAfterGap(fence *metadata.Fence) api.NodeSet {
+	leader := s.findLeader()
+	if s.eventCounts["orphan_gap_found"] == 0 || leader == nil || !leader.hasGateway() {
+		return 0
+	}
+	if status := leader.process.engine.GetLeaderStatus(); status != nil {
+		return status.Awaited[fence.Epoch] & fence.Replaced
+	}
+	return 0
 }
 
 func (s *simulation) isRecovered() bool {
