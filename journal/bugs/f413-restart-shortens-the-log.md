@@ -17,6 +17,6 @@ and each start therefore took up to 64 MiB from the retention.
 
 **Fix.** `Trim` counts as the last row says. Recovery first searched each sealed segment backward for its last record. [F416](f416-start-reads-sealed-segments.md) removed that search.
 
-**What remains.** After more than 8 starts within one retention, each further one can again shorten the log by up to 64 MiB.
+**What remains.** After more than 8 starts within one retention, each further one could again shorten the log by up to 64 MiB. [F936](f936-restarts-shorten-the-log.md) ended that.
 
 **Tests.** `TestRestartsDoNotShortenTheRetainedLog` fails without the fix. The others in `trim_test.go` check the bound on the size.
