@@ -1,5 +1,5 @@
-// Package feed serves CHANGES from a node's own log, up to its applied position, and from the archive before that log.
-// Applied entries are never rolled back and are the same on every node, so a cursor stays valid across nodes and
+// Package feed serves CHANGES from a node's own log, and from the archive before that log. It serves the applied entries that
+// a majority has. Those are never rolled back and are the same on every node, so a cursor stays valid across nodes and
 // failovers. See journal/change-feed.md and journal/feed-at-scale.md.
 package feed
 
@@ -62,7 +62,7 @@ type Cluster interface {
 // Feed implements nodebackend.Feed.
 type Feed struct {
 	log       Log
-	store     Store
+	store     *majorityStore
 	cluster   Cluster
 	consumers *consumers.Registry
 	// archiveReader is nil without an archive.
@@ -99,11 +99,14 @@ func (f *Feed) GetStats() Stats {
 
 // New returns a Feed.
 func New(log Log, store Store, cluster Cluster) *Feed {
-	return &Feed{
-		log: log, store: store, cluster: cluster, consumers: consumers.NewRegistry(cluster),
-		backlogReadSlots: fairshare.Queue{SlotCount: maxBacklogReads}, cache: chunkCache{store: store, maxBytes: DefaultCacheBytes},
+	limited := &majorityStore{Store: store}
+	limited.majority.Store(new(api.Position))
+	limited.feed = &Feed{
+		log: log, store: limited, cluster: cluster, consumers: consumers.NewRegistry(cluster),
+		backlogReadSlots: fairshare.Queue{SlotCount: maxBacklogReads}, cache: chunkCache{store: limited, maxBytes: DefaultCacheBytes},
 		failureReports: rate.Sometimes{Interval: time.Second},
 	}
+	return limited.feed
 }
 
 // SetArchive makes the feed read source for cursors that precede the log. Call it before ReadChanges.
@@ -132,10 +135,11 @@ func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 }
 
 func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	blockDeadline := time.Now().Add(request.Block)
+	f.store.refreshEnd(ctx)
 	if request.Acknowledged != nil {
 		return api.ChangesPage{Next: request.After}, f.advancePartitions(ctx, &request)
 	}
-	blockDeadline := time.Now().Add(request.Block)
 	var err error
 	if request.After, err = f.findStart(ctx, &request); err != nil {
 		return api.ChangesPage{}, err
@@ -165,7 +169,7 @@ func (r *pageReader) fillPage(ctx context.Context, blockDeadline time.Time) (err
 	}
 	if applied := r.store.GetApplied(); err == nil &&
 		(applied.Index < request.After.Index || applied.Epoch < request.After.Epoch) {
-		err = cursor.NewBehindError(request.After, applied)
+		err = r.store.newBehindError(request.After, applied)
 	}
 	if err == nil && r.page.Next == request.After {
 		err = r.checkLeader(ctx)

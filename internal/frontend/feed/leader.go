@@ -7,7 +7,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
-	"github.com/tervola/quorate/internal/frontend/feed/cursor"
 )
 
 // A node that is cut off from the leader, or does not apply its log, has no changes to report, just as if the tables
@@ -47,7 +46,7 @@ func (f *Feed) checkLeader(ctx context.Context) error {
 	defer mark.mutex.Unlock()
 	applied := f.store.GetApplied()
 	if !applied.Less(mark.position) {
-		_ = mark.checkApplied(applied) // It ends behindSince, unless the previous position was overdue.
+		_ = f.checkApplied(applied) // It ends behindSince, unless the previous position was overdue.
 		mark.position, mark.isOverdue = response.Version, false
 		mark.markedAt = time.Now()
 		if mark.overdueTimer == nil {
@@ -56,17 +55,18 @@ func (f *Feed) checkLeader(ctx context.Context) error {
 			mark.overdueTimer.Reset(lagTimeout)
 		}
 	}
-	return mark.checkApplied(applied)
+	return f.checkApplied(applied)
 }
 
-// checkApplied requires the mutex.
-func (m *lagMark) checkApplied(applied api.Position) error {
+// checkApplied requires the mutex of the lagMark.
+func (f *Feed) checkApplied(applied api.Position) error {
+	m := &f.lagMark
 	if applied.Less(m.position) && time.Since(m.markedAt) >= lagTimeout {
 		m.isOverdue = true
 		if m.behindSince.IsZero() {
 			m.behindSince = m.markedAt.Add(lagTimeout)
 		}
-		return cursor.NewBehindError(m.position, applied)
+		return f.store.newBehindError(m.position, applied)
 	}
 	if !applied.Less(m.position) && !m.isOverdue {
 		m.behindSince = time.Time{}
@@ -79,7 +79,7 @@ func (m *lagMark) checkApplied(applied api.Position) error {
 func (f *Feed) checkLag(ctx context.Context) error {
 	mark := &f.lagMark
 	mark.mutex.Lock()
-	isDue, err := time.Since(mark.checkedAt) >= leaderCheckInterval, mark.checkApplied(f.store.GetApplied())
+	isDue, err := time.Since(mark.checkedAt) >= leaderCheckInterval, f.checkApplied(f.store.GetApplied())
 	if isDue {
 		mark.checkedAt = time.Now()
 	}
@@ -100,11 +100,11 @@ func (f *Feed) checkBehindSince() error {
 	mark.mutex.Lock()
 	defer mark.mutex.Unlock()
 	applied := f.store.GetApplied()
-	_ = mark.checkApplied(applied)
+	_ = f.checkApplied(applied)
 	if mark.behindSince.IsZero() || time.Since(mark.behindSince) < f.accessTimeout {
 		return nil
 	}
-	return cursor.NewBehindError(mark.position, applied)
+	return f.store.newBehindError(mark.position, applied)
 }
 
 // checkLagDuration refuses a page with changes once the node has been behind for accessTimeout.

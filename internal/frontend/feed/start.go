@@ -92,7 +92,7 @@ func (f *Feed) waitUntilApplied(
 			return history, nil
 		}
 		if !sleep.For(ctx, interval) {
-			return nil, cursor.NewBehindError(position, applied)
+			return nil, f.store.newBehindError(position, applied)
 		}
 	}
 }

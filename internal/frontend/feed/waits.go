@@ -90,7 +90,7 @@ func (f *Feed) leaveWait(wait *changeWait) api.Position {
 
 func (f *Feed) checkWaits() {
 	f.cache.recordUse()
-	state, applied := f.cluster.GetState(), f.store.GetApplied()
+	state, applied := f.getTables().State, f.store.GetApplied()
 	chunks := f.loadLiveChunks(f.findUncheckedIndex(applied.Index), applied.Index)
 	set := &f.waitSet
 	set.mutex.Lock()
@@ -100,7 +100,7 @@ func (f *Feed) checkWaits() {
 			continue // It has begun during this check.
 		}
 		hasNewNames := state.NextTable != wait.state.NextTable || len(state.History) != len(wait.state.History)
-		mayHaveWrite := f.isTableWritten(wait) &&
+		mayHaveWrite := applied != wait.idleThrough && f.isTableWritten(wait) &&
 			(key.partitions.First.Count == 0 || !wait.isIdleIn(chunks, key.partitions, applied.Index))
 		if wait.consumerCount == 0 || hasNewNames || mayHaveWrite {
 			wait.endedAt = applied

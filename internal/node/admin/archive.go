@@ -35,6 +35,8 @@ func (c *call) readArchive(request archive.ReadRequest) ([]byte, error) {
 	if err := c.waitForVersion(source.Catalogs.GetVersion, leaderVersion); err != nil {
 		return nil, err
 	}
+	// While one of two data nodes serves alone, a failover can still lose the last entries that it has applied.
+	appliedIndex = min(appliedIndex, api.DecodeLogEnds(&position).TracedIndex)
 	batch, err := source.ReadBatch(request, appliedIndex, position.Version.Index)
 	if err != nil {
 		return nil, err
