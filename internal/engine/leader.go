@@ -163,6 +163,9 @@ func (l *leader) close() {
 	l.batcher.isClosed = true
 	l.engine.preparer.Store(nil)
 	l.sequencer.DropSpill()
+	l.streams.abandonBatches()
+	l.expirer.Close()
+	l.builder.Close()
 }
 
 func (l *leader) hasLease(now host.Time) bool { return now < l.engine.view.LeaseUntil }

@@ -27,6 +27,8 @@ func (e *Engine) PrepareDecoded(from api.NodeID, decoded *forward.RequestBatch, 
 	return func() {
 		if e.view.State != nil {
 			e.acceptBatch(from, batch)
+		} else {
+			batch.prepared.Abandon()
 		}
 	}
 }
@@ -90,7 +92,7 @@ func (e *Engine) acceptBatch(from api.NodeID, batch *queuedBatch) {
 	l, now := e.leader, e.host.Now()
 	isCurrent := l != nil && batch.Epoch == e.view.State.Epoch
 	if !isCurrent || !l.streams.accept(now, from, batch) {
-		if isCurrent {
+		if batch.prepared.Abandon(); isCurrent {
 			l.paths.recordLoss(now)
 		}
 		e.sendReplyBatch(from, &forward.ReplyBatch{Stream: batch.Stream, Reset: true})

@@ -40,6 +40,7 @@ func (s *stream) removeBatch(offset int) {
 	}
 	switch {
 	case batch.opened == nil:
+		batch.prepared.Abandon()
 	case !batch.opened.IsReleased(): // Workers and the queue may still refer to its requests.
 		batch.opened.Abandon()
 	case batch.opened.CanRecycle():
@@ -99,6 +100,15 @@ func (b *queuedBatch) listUnsequencedTags(visit func(tag uint64) bool) {
 	for offset := range b.Requests {
 		if !b.opened.IsSequenced(offset) && !visit(b.Requests[offset].Tag) {
 			return
+		}
+	}
+}
+
+// abandonBatches releases the memory of every request, at the end of the epoch.
+func (set *streamSet) abandonBatches() {
+	for _, s := range set.listStreams() {
+		for s.batches.Len() > 0 {
+			s.removeBatch(0)
 		}
 	}
 }

@@ -111,8 +111,14 @@ func (i Instant) Matches(comparison api.Comparison, nowMillis int64) bool {
 	return comparison.Accepts(order)
 }
 
-// CheckOperation returns why the patch or a field condition of operation is malformed, or nil.
-func CheckOperation(operation *api.Operation) error {
+// CheckOperation returns why the patch or a field condition of operation is malformed, or nil. A panic is such an error
+// too, because a client that loses its node sends the operation to the next one.
+func CheckOperation(operation *api.Operation) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("an internal error has ended the check of the patch and the IF conditions; please report this bug: %v", cause)
+		}
+	}()
 	for i := range operation.FieldConditions {
 		if _, err := ParseCondition(&operation.FieldConditions[i]); err != nil {
 			return fmt.Errorf("IF: %w", err)
@@ -121,6 +127,6 @@ func CheckOperation(operation *api.Operation) error {
 	if operation.Kind != api.OpPatch {
 		return nil
 	}
-	_, err := ParsePatch(operation.Value)
+	_, err = ParsePatch(operation.Value)
 	return err
 }

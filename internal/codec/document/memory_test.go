@@ -94,3 +94,7 @@ func TestLargeTextHasTheSameRepeatedNamesAsASmallOne(t *testing.T) {
 		require.Equal(t, fmt.Sprint(expected), fmt.Sprint(actual))
 	})
 }
+
+func TestPanicOfACheckIsAnError(t *testing.T) {
+	assert.ErrorContains(t, CheckOperation(nil), "internal error")
+}

@@ -342,3 +342,20 @@ func BenchmarkPatch(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkCondition(b *testing.B) {
+	row := Value(`{"reference":"B1","route":{"from":"FIHEL","to":"NLRTM","legs":[1,2,3]},"teu":4,"status":"HELD"}`)
+	for name, example := range map[string][2]string{
+		"string": {"/status", `"HELD"`}, "object": {"/route", `{"to":"NLRTM","from":"FIHEL","legs":[1,2,3]}`},
+	} {
+		source := &api.FieldCondition{Pointer: []byte(example[0]), Comparison: api.Equal, Operand: []byte(example[1])}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				condition, err := ParseCondition(source)
+				if field, _ := row.Lookup(condition.Pointer); err != nil || !condition.Matches(field) {
+					b.Fatal("expected a match", err)
+				}
+			}
+		})
+	}
+}

@@ -66,7 +66,11 @@ func Parse(text []byte) (Value, error) {
 	v := validators.Get().(*validator)
 	v.input = *bytes.NewBuffer(text)
 	isLarge := len(text) > maxSmallTextBytes
-	v.decoder.Reset(&v.input, jsontext.AllowDuplicateNames(isLarge))
+	if isLarge {
+		v.decoder.Reset(&v.input, jsontext.AllowDuplicateNames(true))
+	} else {
+		v.decoder.Reset(&v.input)
+	}
 	value, err := v.decoder.ReadValue()
 	end := int(v.decoder.InputOffset())
 	v.input = bytes.Buffer{}

@@ -31,7 +31,7 @@ func (w *Work) Spend(amount int) error {
 
 // Meter keeps allocations within a reservation. A nil Meter has no limit, which suits work whose Limit is small.
 type Meter struct {
-	// UsedBytes includes a charge that has failed. The owner lowers it for memory that is no longer in use.
+	// UsedBytes includes a charge that has failed.
 	UsedBytes   int
 	Reservation interface{ TryGrow(byteCount int) bool }
 }
@@ -45,4 +45,19 @@ func (m *Meter) ChargeBytes(byteCount int) error {
 		return ErrMemoryLimit
 	}
 	return nil
+}
+
+// GetUsedBytes returns 0 for a nil Meter.
+func (m *Meter) GetUsedBytes() int {
+	if m == nil {
+		return 0
+	}
+	return m.UsedBytes
+}
+
+// ResetUsedBytes takes back the charges since GetUsedBytes has returned byteCount. The reservation keeps its size.
+func (m *Meter) ResetUsedBytes(byteCount int) {
+	if m != nil {
+		m.UsedBytes = byteCount
+	}
 }

@@ -58,5 +58,16 @@ func (s *Sequencer) checkCapacity() *api.Error {
 	return s.WriteRefusal
 }
 
+// hasCapacityForEdits reports whether the user's share of the overlay has room for the rows and the entries that the edits
+// of r add. A small request can add half of the overlay, and would take the part that is left for other users.
+func (s *Sequencer) hasCapacityForEdits(r *prefetchedRequest) bool {
+	if !r.transaction.HasDocuments() {
+		return true
+	}
+	t, account := &r.transaction, s.overlayBytes.GetAccount(r.User)
+	byteCount := min(t.CountOutputBytes(), api.MaxTransactionBytes) + t.CountIndexChangeBytes() + t.CountIndexChanges()*keyOverheadBytes
+	return account.GetAmount() == 0 || account.HasCapacity(byteCount+byteCount/overlayHeadroomDivisor)
+}
+
 var errOverlayFull = api.NewOverloadError(
 	"this user's share of the leader's memory budget for unapplied writes is full")

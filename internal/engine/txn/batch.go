@@ -85,9 +85,9 @@ type Preparer struct {
 }
 
 // GetPreparer returns the Preparer for the last SetState.
-func (s *Sequencer) GetPreparer() *Preparer { return &Preparer{s.store, s.catalog, s.speculator} }
+func (s *Sequencer) GetPreparer() *Preparer { return &Preparer{s.store, s.catalog, s.getSpeculator()} }
 
-// Prepare returns a batch for OpenBatch, or nil if p is nil or a read fails. It does not wait for the disk.
+// Prepare returns a batch for OpenBatch or Abandon, or nil if p is nil or a read fails. It does not wait for the disk.
 func (p *Preparer) Prepare(requests []api.Request) *Batch {
 	if p == nil {
 		return nil
@@ -102,16 +102,17 @@ func (p *Preparer) Prepare(requests []api.Request) *Batch {
 		}
 		err := readFromMemory(p.store, r)
 		if err != nil {
+			batch.Abandon()
 			return nil // A worker repeats the read, and reports the error.
 		}
 		if r.markReadyIfRead(); r.state == stateReady {
 			p.speculateEdits(r)
-			r.reserveIndexWrites()
 			if r.transaction.HasDocuments() && readOwners(p.store, storedvalue.ReadOptions{MemoryOnly: true}, r) != nil {
 				r.state, r.needsOwners = stateReading, true // A worker repeats the read, and reports an error.
 			}
 		}
-		if r.state == stateReady {
+		if r.memory = p.holdDocuments(r); r.state == stateReady {
+			r.reserveIndexWrites()
 			batch.readyCount++
 		}
 	}
@@ -127,6 +128,7 @@ func (s *Sequencer) OpenBatch(requests []api.Request, prepared *Batch) *Batch {
 	} else {
 		if prepared != nil {
 			s.host.CountEvent("preparation_outdated")
+			prepared.Abandon()
 		}
 		batch = newBatch(requests, s.catalog)
 	}

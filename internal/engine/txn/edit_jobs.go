@@ -11,7 +11,7 @@ import (
 // queue's bytes bounds its delay, and each user has a queue of its own. The user with the fewest jobs gets the next one.
 
 const (
-	// maxEditJobs bounds the workers of stage 3, and the memory of their results, which is evaluate.MaxWork for each.
+	// maxEditJobs bounds the read workers that stage 3 occupies. Their memory may allow fewer (edit_memory.go).
 	maxEditJobs = 8
 	// spareEditJobs more are only for users that have none, so that one busy user delays no other.
 	spareEditJobs = 1
@@ -59,11 +59,12 @@ func (j *editJobs) takeJob(own *reservation) bool {
 	return own.jobUser != nil
 }
 
-// releaseJob passes on the job of own, unless its worker is still running.
+// releaseJob passes on the job of own and its memory, unless its worker is still running.
 func (j *editJobs) releaseJob(own *reservation) {
 	if own.jobUser == nil || own.isRunning {
 		return
 	}
+	own.releaseJobMemory()
 	own.jobUser.count--
 	j.count--
 	own.jobUser = nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/document"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -69,19 +70,26 @@ type reservation struct {
 	isRunning bool
 	// jobUser is nil unless the reservation has a job.
 	jobUser *userEditJobs
+	// memory is nil, or belongs to the job (edit_memory.go). requiredBytes is its least size after one has proved too small.
+	memory        *fairshare.Reservation
+	requiredBytes int
 }
 
 // speculator runs stage 1. It is safe for concurrent use.
 type speculator struct {
-	codec   *storedvalue.Codec
-	hotRows *hotRows
+	codec    *storedvalue.Codec
+	hotRows  *hotRows
+	reserver *fairshare.Reserver
 }
 
-// speculateEdits runs outside the state machine, once the rows of r are read. It leaves hot rows to stage 2, but not
-// those of an expiry, which has no stage 3.
+func (s *Sequencer) getSpeculator() speculator {
+	return speculator{s.codec, s.currentRows.hotRows, s.Reserver}
+}
+
+// speculateEdits runs outside the state machine, once the rows of r are read. It leaves hot rows to stage 2.
 func (s speculator) speculateEdits(r *prefetchedRequest) {
-	if r.transaction.HasDocuments() && (s.hotRows.hasColdDocument(r) || r.transaction.GetSpeculativeWork() == evaluate.MaxWork) {
-		r.transaction.ComputeEdits(s.codec, prefetchedRows{}, r.transaction.GetSpeculativeWork())
+	if r.transaction.HasDocuments() && s.hotRows.hasColdDocument(r) {
+		r.transaction.ComputeEdits(s.codec, prefetchedRows{}, evaluate.MaxSmallWork, nil)
 	}
 }
 
@@ -94,21 +102,24 @@ func (prefetchedRows) GetRow(_ int, key *evaluate.Key, _ int) storedvalue.Value 
 // GetTextCache implements evaluate.RowSource.
 func (prefetchedRows) GetTextCache() *evaluate.TextCache { return nil }
 
-// currentRows is the evaluate.RowSource of stage 2. It changes no key and adds no dependency, because the request may yet
-// wait, and a write that it has seen may abort meanwhile.
+// currentRows is the evaluate.RowSource of stage 2. It gives no key a row of the overlay and adds no dependency, because the
+// request may yet wait, and a write that it has seen may abort meanwhile.
 type currentRows struct {
-	overlay *overlay
-	request *prefetchedRequest
-	texts   evaluate.TextCache
-	hotRows *hotRows
+	sequencer *Sequencer
+	request   *prefetchedRequest
+	texts     evaluate.TextCache
+	hotRows   *hotRows
 }
 
 // GetTextCache implements evaluate.RowSource.
 func (c *currentRows) GetTextCache() *evaluate.TextCache { return &c.texts }
 
 // GetRow implements evaluate.RowSource.
-func (c *currentRows) GetRow(offset int, key *evaluate.Key, _ int) storedvalue.Value {
+func (c *currentRows) GetRow(offset int, key *evaluate.Key, maxBytes int) storedvalue.Value {
 	value, isFound := c.findInOverlay(offset)
+	if omittedBytes := key.Value.OmittedBytes; !isFound && omittedBytes > 0 && omittedBytes <= min(maxBytes, maxPreparedValueBytes) {
+		c.readOmittedRow(offset, key)
+	}
 	if !isFound {
 		value = key.Value
 	}
@@ -116,9 +127,18 @@ func (c *currentRows) GetRow(offset int, key *evaluate.Key, _ int) storedvalue.V
 	return value
 }
 
+// readOmittedRow spares a job for a small row that the request has not kept. A worker repeats a read that fails.
+func (c *currentRows) readOmittedRow(offset int, key *evaluate.Key) {
+	s := c.sequencer
+	options := storedvalue.ReadOptions{MaxValueBytes: maxPreparedValueBytes, MemoryOnly: true, Spilled: s.getStoredIndex() > s.appliedIndex}
+	if value, err := s.store.Get(key.Table, c.request.Operations[offset].Key, options); err == nil {
+		key.Value = value
+	}
+}
+
 func (c *currentRows) findInOverlay(offset int) (value storedvalue.Value, isFound bool) {
 	key := &c.request.keys[offset]
-	link := c.overlay.find(key.Hash, key.Table, c.request.Operations[offset].Key, nil)
+	link := c.sequencer.overlay.find(key.Hash, key.Table, c.request.Operations[offset].Key, nil)
 	if link == nil {
 		return value, false
 	}
@@ -156,11 +176,12 @@ func (s *Sequencer) completeEdits(r *prefetchedRequest) (isComplete bool, refusa
 	set, spentWork, hasDocuments := &s.reservations, 0, r.transaction.HasDocuments()
 	if isComplete = true; hasDocuments {
 		s.currentRows.request = r
-		spentWork, isComplete = r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxSmallWork)
+		spentWork, isComplete = r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxSmallWork, nil)
 		s.editWork += spentWork
 	}
 	switch {
 	case isComplete && r.reservation == nil && len(set.last) > 0 && set.waitForWrittenKeys(r):
+		r.dropDocuments()
 		return false, nil
 	case isComplete && (!hasDocuments || s.completeOwners(r)):
 		if spentWork > 0 {
@@ -172,8 +193,10 @@ func (s *Sequencer) completeEdits(r *prefetchedRequest) (isComplete bool, refusa
 		return false, errReservationsFull
 	}
 	r.startWait()
-	if set.reserveDocuments(r) && set.jobs.takeJob(r.reservation) {
+	if set.reserveDocuments(r) && set.jobs.takeJob(r.reservation) && s.reserveJobMemory(r) {
 		s.startEditJob(r)
+	} else {
+		r.dropDocuments()
 	}
 	return false, nil
 }
@@ -215,14 +238,22 @@ func (s *Sequencer) startEditJob(r *prefetchedRequest) {
 			rows.overlaid[i] = value
 		}
 	}
-	codec, own := s.codec, r.reservation
+	codec, own, isComplete := s.codec, r.reservation, false
+	meter := &document.Meter{UsedBytes: evaluate.BaseBytes, Reservation: own.memory}
 	own.isRunning = true
-	r.batch.workerWaitCount++
+	r.enterJob()
 	host.RunChecked(s.host, host.QueueRead, "read a document", func() error {
-		r.transaction.ComputeEdits(codec, rows, evaluate.MaxWork)
+		if _, isComplete = r.transaction.ComputeEdits(codec, rows, evaluate.MaxWork, meter); !isComplete {
+			r.transaction.DropDocuments()
+		}
 		return cmp.Or(rows.err, readOwners(rows.store, storedvalue.ReadOptions{Spilled: rows.isSpilled}, r))
 	}, func() {
 		own.isRunning = false
+		if !isComplete {
+			s.host.CountEvent("edit_outgrew_memory")
+			own.requiredBytes = memoryGrowthFactor * meter.UsedBytes
+			own.releaseJobMemory()
+		}
 		if own.request == nil {
 			own.set.jobs.releaseJob(own)
 		}

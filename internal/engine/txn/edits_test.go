@@ -20,6 +20,7 @@ const incrementPatch = `[{"op":"increment","path":"/n","value":1}]`
 func newDocumentFixture(t testing.TB) *fixture {
 	f := newFixture(t)
 	f.sequencer.overlayBytes.Limit = 1 << 30
+	f.limitMemory(1 << 30)
 	state := *f.sequencer.state
 	state.ClusterVersion = api.ClusterVersion5
 	f.sequencer.SetState(&state, nil)
@@ -60,8 +61,9 @@ func (f *fixture) admitRequests(requests []api.Request) (batches []*Batch) {
 func (f *fixture) finishWrites() (roundCount int) {
 	for ; ; roundCount++ {
 		require.Less(f.t, roundCount, 1000, "an edit is repeated forever")
+		f.sequencer.Reserver.RunGranted()
 		f.sequencer.SequenceReady(f.host.Time, f.queue, new(1<<30))
-		if f.host.RunPending(); f.queue.ready.Len() == 0 {
+		if f.host.RunPending(); f.queue.ready.Len() == 0 && !f.sequencer.Reserver.HasGranted() {
 			break
 		}
 	}

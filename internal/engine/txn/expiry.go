@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
@@ -18,7 +19,8 @@ const (
 	expiryScanInterval = 200 * time.Millisecond
 	// expiryRescanInterval is the shortest pause after a scan that reached its limit.
 	expiryRescanInterval = 2 * time.Millisecond
-	// expiryScanBytes or the limit of Expirer.sizer ends a scan early, because each delete carries its row's value.
+	// expiryScanBytes or the limit of Expirer.sizer ends a scan early, because each delete carries its row's value. It
+	// also bounds the deletes with their changes of indexes.
 	expiryScanBytes = 2 << 20
 	// A scan from the start of the index passes every recently deleted key. The next one follows after
 	// restartIntervalFactor times its duration, and at most maxRestartInterval.
@@ -52,7 +54,7 @@ type Expirer struct {
 	scanCount   int
 	// finishedIndex is the end of the log after the last scan's deletes.
 	finishedIndex uint64
-	// unsafeBytes is the size of the last scan, which finished at finishedAt; 0 once finishedIndex is safe.
+	// unsafeBytes is the size of the deletes of the last scan, which finished at finishedAt; 0 once finishedIndex is safe.
 	unsafeBytes int
 	finishedAt  host.Time
 	sizer       pacing.BatchSizer
@@ -61,6 +63,11 @@ type Expirer struct {
 	markMillis, nextMarkMillis int64
 	// current is the scan whose keys are not sequenced yet, or nil.
 	current *expiryScan
+	// proposed holds the rows before the cursors that no round has deleted yet. A scan adds to it while it would not fill one.
+	proposed []expiredRow
+	// requiredBytes is the least reservation of the next round.
+	requiredBytes int
+	isClosed      bool
 	// The next scan waits for the deletes of independent, which paces a mass expiry. It does not wait for the keys
 	// of dependent, whose unresolved writes may take as long as their scopes allow.
 	independent, dependent expiryResponses
@@ -71,15 +78,13 @@ type expiryScan struct {
 	startedAt host.Time
 	// unixMillis is the time up to which rows have expired.
 	unixMillis int64
-	// The Tag of each request is its table's ID.
-	requests []api.Request
-	cursors  map[api.TableID][]byte
-	// rowBytes is the decompressed size of the rows that requests delete. The scan ends when it reaches limitBytes.
+	// rows begins with Expirer.proposed.
+	rows    []expiredRow
+	cursors map[api.TableID][]byte
+	// rowBytes is the decompressed size of rows. The scan ends when it reaches limitBytes.
 	rowBytes, limitBytes int
-	// backlog is as in Expirer.
-	backlog time.Duration
-	// batch is nil until the store has been read.
-	batch *Batch
+	// round is nil until the store has been read, and if no row is proposed.
+	round *expiryRound
 }
 
 // expiryResponses is a commit.Client.
@@ -110,7 +115,7 @@ func newSafeIndexScope(name string) *commit.Scope {
 
 // Advance scans or sequences. The caller holds the lease, and knows that the time unixMillis has passed.
 func (e *Expirer) Advance(now host.Time, unixMillis int64) (deadline host.Time) {
-	if scan := e.current; scan != nil && scan.batch != nil && !scan.batch.IsReading() {
+	if scan := e.current; scan != nil && scan.round != nil && scan.round.isComplete() {
 		e.finishScan(now)
 	}
 	if e.current != nil {
@@ -167,6 +172,7 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 	s, isRestart := e.sequencer, now >= e.restartAt
 	if isRestart {
 		clear(e.cursors)
+		e.proposed = nil
 	}
 	// The first table rotates, so none is starved by the limit.
 	e.scanCount++
@@ -178,7 +184,10 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 			delete(e.cursors, t.ID) // A merged write may expire before it.
 		}
 	}
-	scan := &expiryScan{unixMillis: unixMillis, cursors: maps.Clone(e.cursors), startedAt: now}
+	scan := &expiryScan{unixMillis: unixMillis, rows: e.proposed, cursors: maps.Clone(e.cursors), startedAt: now}
+	for i := range scan.rows {
+		scan.rowBytes += scan.rows[i].getSize()
+	}
 	scan.pace = expiryPace{isLogIdle: s.appender.GetLastIndex() == e.finishedIndex, ttlWriteCount: s.ttlWriteCount}
 	scan.limitBytes = min(e.sizer.GetLimit(), expiryScanBytes)
 	s.ttlWriteCount = 0
@@ -188,63 +197,94 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 		if isRestart {
 			e.restartAt = now + min(restartIntervalFactor*(s.host.Now()-now), maxRestartInterval)
 		}
-		if len(scan.requests) > 0 {
-			s.host.CountEvent("keys_expired")
+		e.proposed, e.cursors = scan.rows, scan.cursors
+		if len(e.proposed) == 0 || e.isClosed {
+			e.endScan(s.host.Now())
+			return
 		}
-		scan.batch = s.OpenBatch(scan.requests, nil)
-		for i := range scan.batch.requests {
-			scan.batch.requests[i].transaction.PlanExpiry()
-		}
-		s.Prefetch(scan.batch)
+		s.host.CountEvent("keys_expired")
+		e.startRound(scan)
 	})
 }
 
-// finishScan sequences the deletes, and advances the cursor of each table that accepts them.
-func (e *Expirer) finishScan(now host.Time) {
-	s, scan := e.sequencer, e.current
-	e.current = nil
-	e.scanAt = now + expiryScanInterval
-	e.Backlog = scan.backlog
-	s.now = now
-	startIndex := s.appender.GetLastIndex()
-	isRefused := s.WriteRefusal != nil && !e.UsesReserve
-	for i := range scan.batch.requests {
-		request := &scan.batch.requests[i]
-		t, err := s.catalog.resolve(request.Operations[0].Table, api.TableID(request.Tag))
-		if err != nil || t.fenceError != nil || isRefused || s.overlay.bytes > s.overlayBytes.Limit || !s.completeExpiryEdit(request) {
-			delete(scan.cursors, api.TableID(request.Tag))
-			continue
-		}
-		e.deleteIfExpired(request, scan.unixMillis)
-		if scan.isFull() {
-			e.scanAt = now + scan.pace.getPause(len(scan.requests), now-scan.startedAt)
-		}
+// Close releases the memory of the current round, at the end of the epoch.
+func (e *Expirer) Close() {
+	if e.isClosed = true; e.current != nil && e.current.round != nil {
+		e.current.round.release()
 	}
-	e.finishedIndex, e.finishedAt = s.appender.GetLastIndex(), now
-	if e.finishedIndex > startIndex {
-		e.unsafeBytes = scan.rowBytes
-	}
-	scan.batch.Release()
-	maps.Copy(e.cursors, scan.cursors)
 }
 
-// completeExpiryEdit reports whether the changes of the indexes are known for the row at the end of the log. They are unless
-// an index or the row has changed since the prefetch, and a later scan then repeats the key.
-func (s *Sequencer) completeExpiryEdit(r *prefetchedRequest) bool {
+// endScan follows the deletes of the current scan, if it has any.
+func (e *Expirer) endScan(now host.Time) {
+	e.Backlog = 0
+	for _, row := range e.current.rows {
+		e.Backlog = max(e.Backlog, time.Duration(e.current.unixMillis-row.ExpiresAt)*time.Millisecond)
+	}
+	e.current, e.scanAt = nil, now+expiryScanInterval
+	e.finishedIndex, e.finishedAt = e.sequencer.appender.GetLastIndex(), now
+}
+
+// finishScan sequences the deletes that the round has prepared, until they fill a batch. The other rows stay proposed.
+func (e *Expirer) finishScan(now host.Time) {
+	s, scan, round := e.sequencer, e.current, e.current.round
+	s.now = now
+	isRefused := s.WriteRefusal != nil && !e.UsesReserve
+	var remainder []expiredRow
+	loggedBytes, evaluatedCount := 0, 0
+	for i, row := range round.rows {
+		r := &round.batch.requests[i]
+		t, err := s.catalog.resolve(row.tableName, row.table)
+		switch {
+		case err != nil || t.fenceError != nil || r.keys[0].Value.OmittedBytes > 0:
+			delete(e.cursors, row.table) // A later scan finds the row, or its new size.
+		case isRefused || s.overlay.bytes > s.overlayBytes.Limit || !s.hasCapacityForEdits(r):
+			remainder, isRefused = append(remainder, row), true
+		case !round.isPrepared[i] || loggedBytes >= scan.limitBytes || !e.completeEdit(r, round):
+			remainder = append(remainder, row)
+		case r.transaction.FindPanic() != nil: // The row stays, with its entries, until the cursors restart.
+			s.logPanic("expire a row", r.transaction.FindPanic())
+		default:
+			loggedBytes += e.deleteIfExpired(r, scan.unixMillis)
+			evaluatedCount++
+		}
+		r.transaction.DropDocuments()
+	}
+	e.requiredBytes = memoryGrowthFactor * round.requiredBytes
+	round.release()
+	e.proposed, e.unsafeBytes = append(remainder, e.proposed...), loggedBytes
+	if e.endScan(now); !isRefused && (scan.isFull() || len(e.proposed) > 0) {
+		e.scanAt = now + scan.pace.getPause(evaluatedCount, now-scan.startedAt)
+	}
+}
+
+// completeEdit reports whether the changes of the indexes are known for the row at the end of the log. They are unless an
+// index or the row has changed since a worker has read it.
+func (e *Expirer) completeEdit(r *prefetchedRequest, round *expiryRound) bool {
+	s, meter := e.sequencer, round.meters[0]
 	if r.setIndexes(s.catalog, true); !r.transaction.HasDocuments() {
 		return true
 	}
 	s.currentRows.request = r
-	_, isComplete := r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxWork)
-	return isComplete && s.completeOwners(r)
+	if _, isComplete := r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxSmallWork, nil); isComplete {
+		return s.completeOwners(r)
+	}
+	// A large row that clients keep patching would never expire otherwise.
+	defer meter.ResetUsedBytes(meter.UsedBytes)
+	if _, isComplete := r.transaction.ComputeEdits(s.codec, &s.currentRows, evaluate.MaxWork, meter); !isComplete {
+		round.requiredBytes = max(round.requiredBytes, meter.UsedBytes)
+		return false
+	}
+	return s.completeOwners(r)
 }
 
-func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
+// deleteIfExpired returns the size of the row and the entries that it has deleted.
+func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) (byteCount int) {
 	s := e.sequencer
 	s.dependencies = s.dependencies[:0]
 	s.predecessors = s.predecessors[:0]
 	s.writtenTables = nil
-	isExpired := r.transaction.EvaluateExpiry(s.getEnvironment(), unixMillis)
+	isExpired := false
+	s.logPanic("expire a row", s.catchPanic(func() { isExpired = r.transaction.EvaluateExpiry(s.getEnvironment(), unixMillis) }))
 	client := &e.independent
 	if len(s.dependencies) > 0 {
 		client = &e.dependent
@@ -253,15 +293,16 @@ func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
 	s.caller = commit.Caller{Client: client, Tag: r.Tag, Kind: r.Kind}
 	if !isExpired {
 		s.tracker.AddRead(s.caller, new(api.Response), s.dependencies)
-		return
+		return 0
 	}
 	s.linkIndexWrites(r.pending)
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, r.pending)
 	s.logWrite(r.pending, r.keyHash, e.scope)
+	return len(r.Operations[0].Key) + storedvalue.GetSize(r.keys[0].Value.Data) + r.transaction.CountIndexChangeBytes()
 }
 
 func (s *expiryScan) isFull() bool {
-	return len(s.requests) >= s.pace.getScanLimit() || s.rowBytes >= s.limitBytes
+	return len(s.rows) >= s.pace.getScanLimit() || s.rowBytes >= s.limitBytes
 }
 
 // readTables runs outside the state machine.
@@ -274,12 +315,7 @@ func (s *expiryScan) readTables(store storage.Store, tables []*table) error {
 		}
 		s.cursors[id] = next
 		for _, key := range keys {
-			s.backlog = max(s.backlog, time.Duration(s.unixMillis-key.ExpiresAt)*time.Millisecond)
-			// The condition only makes the prefetch read the row.
-			operations := []api.Operation{{
-				Kind: api.OpDelete, Condition: api.IfVersion, Table: name, Key: key.Key, Version: key.Version,
-			}}
-			s.requests = append(s.requests, api.Request{Tag: uint64(id), Kind: api.KindWrite, Operations: operations})
+			s.rows = append(s.rows, expiredRow{key, id, name})
 		}
 	}
 	return nil
@@ -287,7 +323,7 @@ func (s *expiryScan) readTables(store storage.Store, tables []*table) error {
 
 // listKeys returns the expired keys of table id that fit the scan, and the cursor that follows them.
 func (s *expiryScan) listKeys(store storage.Store, id api.TableID) (keys []storage.ExpiredKey, next []byte, err error) {
-	keys, next, err = store.ScanExpired(id, s.cursors[id], s.unixMillis, s.pace.getScanLimit()-len(s.requests))
+	keys, next, err = store.ScanExpired(id, s.cursors[id], s.unixMillis, s.pace.getScanLimit()-len(s.rows))
 	if err != nil {
 		return nil, nil, err
 	}

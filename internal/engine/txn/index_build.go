@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -125,6 +126,9 @@ func (b *IndexBuilder) Advance(now host.Time) (deadline host.Time) {
 	return now + buildPollInterval
 }
 
+// Close releases the memory of the current build, at the end of the epoch.
+func (b *IndexBuilder) Close() { b.startBuild(nil) }
+
 // selectBuild keeps the current build while its index exists. Fences begin with an epoch, so none interrupts a build.
 func (b *IndexBuilder) selectBuild() {
 	b.catalog = b.sequencer.catalog
@@ -214,6 +218,8 @@ func (b *IndexBuilder) logBatch(now host.Time, build *indexBuild) {
 	limitBytes, progress := min(b.pace.sizer.GetLimit(), maxBuildBatchBytes), *build.progress
 	for ; len(slice.rows) > 0 && batch.byteCount < limitBytes; slice.rows = slice.rows[1:] {
 		if err := batch.addRow(&slice.rows[0]); err != nil {
+			panicError, _ := errors.AsType[*evaluate.PanicError](err)
+			s.logPanic("build an index", panicError)
 			build.failure = fmt.Sprintf("key %.128q: %v", slice.rows[0].key, err)
 			build.dropSlices(0)
 			s.tracker.AddRead(s.caller, new(api.Response), s.dependencies)
@@ -226,7 +232,7 @@ func (b *IndexBuilder) logBatch(now host.Time, build *indexBuild) {
 		slice.entryCount -= len(batch.pending.hashes)
 	} else {
 		progress.NextKey, progress.IsReady, progress.Percent = slice.next, len(slice.next) == 0, slice.percent
-		build.slices.PopFront().claim.Release()
+		build.slices.PopFront().release()
 	}
 	batch.addEntry(index.Entry{Key: index.ProgressKey, Value: progress.Encode()})
 	build.progress, build.sentAt, build.sentBytes = &progress, now, batch.byteCount
@@ -254,7 +260,7 @@ func (b *buildBatch) addRow(row *scannedRow) error {
 	if link := s.overlay.find(row.hash, b.definition.Parent, row.key, &s.dependencies); link != nil {
 		s.host.CountEvent("index_build_row_changed")
 		if entries, err = nil, nil; !link.write.Delete {
-			entries, err = deriveEntries(s.codec, b.definition, row.key, link.write.Value)
+			entries, err = deriveEntries(s.codec, b.definition, row.key, link.write.Value, nil)
 		}
 	}
 	for _, entry := range entries {

@@ -32,7 +32,7 @@ func (s *Sequencer) extendPredecessors(merged *logentry.Entry) []logentry.Write 
 			if len(definition.Predecessors) == 0 || slices.Contains(incomplete, definition.Predecessors[0]) {
 				continue
 			}
-			entries, err := deriveEntries(s.codec, definition, row.Key, row.Value)
+			entries, err := deriveEntries(s.codec, definition, row.Key, row.Value, nil)
 			addedBytes := 0
 			for _, entry := range entries {
 				addedBytes += entry.GetSize()

@@ -13,6 +13,9 @@ import (
 // The changes of a table's indexes are part of a write's edits (edits.go), and of its entry. A unique entry's key is known
 // only after its edit, so each stage that computes edits then reads those keys. The overlay corrects them like any row.
 
+// ownersPerRead bounds the temporary memory of one Store.GetRows.
+const ownersPerRead = 1024
+
 // addIndexes completes the catalog after its tables. It keeps the sets of previous, which may be nil, that are unchanged.
 func (c *catalog) addIndexes(previous *catalog) {
 	for i := range c.state.Tables {
@@ -47,7 +50,7 @@ func (r *prefetchedRequest) setIndexes(c *catalog, mayHaveRead bool) {
 	}
 }
 
-// readOwners reads the unique entries that the edits of requests change, in one batch. It returns storage.ErrNotInMemory,
+// readOwners reads the unique entries that the edits of requests change, in batches. It returns storage.ErrNotInMemory,
 // having set none, if options has MemoryOnly and memory lacks one.
 func readOwners(store storage.Store, options storedvalue.ReadOptions, requests ...*prefetchedRequest) error {
 	var reads []storage.RowRead
@@ -57,8 +60,10 @@ func readOwners(store storage.Store, options storedvalue.ReadOptions, requests .
 	if len(reads) == 0 {
 		return nil
 	}
-	if err := store.GetRows(reads); err != nil {
-		return err
+	for chunk := range slices.Chunk(reads, ownersPerRead) {
+		if err := store.GetRows(chunk); err != nil {
+			return err
+		}
 	}
 	for _, r := range requests {
 		reads = r.transaction.SetOwners(reads)
@@ -78,7 +83,7 @@ func (s *Sequencer) completeOwners(r *prefetchedRequest) (isComplete bool) {
 			continue
 		}
 		var err error
-		if read.Value, err = s.store.Get(read.Table, read.Key, options); err != nil {
+		if read.Value, err = s.store.Get(read.Table, read.Key, read.Options); err != nil {
 			return false
 		}
 	}
@@ -89,7 +94,9 @@ func (s *Sequencer) completeOwners(r *prefetchedRequest) (isComplete bool) {
 // refreshOwner is evaluate.Environment.RefreshOwner.
 func (s *Sequencer) refreshOwner(read storage.RowRead) storedvalue.Value {
 	key := evaluate.Key{Hash: s.seed.hashKey(read.Table, read.Key), Table: read.Table, Value: read.Value}
+	s.isRefreshing = true
 	s.readKey(&key, read.Key)
+	s.isRefreshing = false
 	return key.Value
 }
 

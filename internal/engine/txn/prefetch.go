@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/storeread"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -34,7 +36,7 @@ type readJob struct {
 func (j *readJob) addRequest(r *prefetchedRequest, readCount int) {
 	j.requests = append(j.requests, r)
 	j.readCount += readCount
-	r.batch.workerWaitCount++
+	r.enterJob()
 }
 
 // rowCollector holds the requests that need only rows and records.
@@ -83,6 +85,8 @@ func (s *Sequencer) assignJob(r *prefetchedRequest, queries *readJob) {
 	switch readCount := s.planQuery(r) + r.countUnreadKeys(); {
 	case readCount == 0 && !r.needsRecord && !r.needsOwners:
 		r.finishReading()
+	case storeread.EstimateReadBytes(r.Request) > 0:
+		s.startLargeRead(r)
 	case readCount >= readsPerJob:
 		var job readJob
 		job.addRequest(r, readCount)
@@ -97,6 +101,21 @@ func (s *Sequencer) assignJob(r *prefetchedRequest, queries *readJob) {
 		if s.rows.next.readCount >= rowsPerJob {
 			s.startRowJob()
 		}
+	}
+}
+
+// startLargeRead gives r a job of its own, once it has the memory for it. Its gateway has counted the result.
+func (s *Sequencer) startLargeRead(r *prefetchedRequest) {
+	start := func() {
+		memory, job := r.memory, readJob{}
+		r.memory = nil
+		job.addRequest(r, readsPerJob)
+		s.startJob(&job, memory.Release)
+	}
+	// The later requests of its session may hold all small reservations.
+	byteCount := max(storeread.EstimateReadBytes(r.Request), fairshare.MaxSmallReservationBytes+1)
+	if r.memory = s.Reserver.Reserve(r.User, byteCount, start); r.memory.IsGranted() {
+		start()
 	}
 }
 
@@ -131,14 +150,27 @@ func (s *Sequencer) startJob(job *readJob, onEnd func()) {
 func (s *Sequencer) runReads(requests []*prefetchedRequest, done func()) {
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
-		unixMillis: s.PassedMillis, speculator: s.speculator,
+		unixMillis: s.PassedMillis, speculator: s.getSpeculator(),
 	}
-	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(requests) }, done)
+	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(requests) }, func() {
+		for i, memory := range reader.memory {
+			requests[i].setMemory(memory)
+		}
+		done()
+	})
 }
 
-// leaveJob undoes readJob.addRequest, once the request's reads are complete.
+func (r *prefetchedRequest) enterJob() {
+	r.batch.workerWaitCount++
+	r.isInJob = true
+}
+
+// leaveJob undoes enterJob, once the request's reads are complete.
 func (r *prefetchedRequest) leaveJob() {
 	r.batch.workerWaitCount--
+	if r.isInJob = false; r.state.isFinal() {
+		r.releaseMemory()
+	}
 	r.finishReading()
 }
 

@@ -44,8 +44,11 @@ func (f *fixture) recordReads() *recordingStore {
 	return store
 }
 
-// startReads makes the calls of one pass of the leader, and runs no job.
+// startReads makes the calls of one pass of the leader, and runs no job. Its reads have the first byte limit of a gateway.
 func (f *fixture) startReads(requests ...api.Request) *Batch {
+	for i := range requests {
+		requests[i].ReplyByteLimit = 16 << 10
+	}
 	batch := f.sequencer.OpenBatch(requests, nil)
 	f.sequencer.Prefetch(batch)
 	f.sequencer.AdvanceReads(f.host.Time)

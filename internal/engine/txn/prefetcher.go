@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/storeread"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -21,6 +22,8 @@ type prefetcher struct {
 	speculator
 	isSpilled  bool
 	unixMillis int64
+	// memory is nil, or has the result of holdDocuments for each request.
+	memory []*fairshare.Reservation
 }
 
 // readAll has three phases, so that the rows of all requests form one batch. Each request still makes its own reads in
@@ -35,8 +38,13 @@ func (p *prefetcher) readAll(requests []*prefetchedRequest) error {
 	if err := p.readRows(requests); err != nil {
 		return err
 	}
-	for _, r := range requests {
-		p.speculateEdits(r)
+	for i, r := range requests {
+		if p.speculateEdits(r); r.transaction.HasDocuments() {
+			if p.memory == nil {
+				p.memory = make([]*fairshare.Reservation, len(requests))
+			}
+			p.memory[i] = p.holdDocuments(r)
+		}
 		if r.query == nil {
 			continue
 		}

@@ -122,10 +122,19 @@ func (b *Batch) releaseIfSequenced() (isReleased bool) {
 	return b.isReleased
 }
 
-// Abandon releases the batch, and lets the later requests of its sessions continue without its unsequenced ones.
+// Abandon releases the batch and its memory, and lets the later requests of its sessions continue without its unsequenced
+// ones. b may be nil, or not yet open.
 func (b *Batch) Abandon() {
+	if b == nil {
+		return
+	}
 	for i := range b.requests {
 		r := &b.requests[i]
+		if r.isInJob {
+			r.setMemory(nil) // leaveJob frees the rest.
+		} else {
+			r.releaseMemory()
+		}
 		r.state = stateDiscarded
 		r.releaseReservation()
 		r.endWait()

@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -51,6 +52,10 @@ type prefetchedRequest struct {
 	state requestState
 	// isFirstInSession says that the request waits in a Queue for its own reads alone.
 	isFirstInSession bool
+	// isInJob says that the request is assigned to a worker.
+	isInJob bool
+	// memory is nil, or covers the results of stage 1 (edit_memory.go), or waits for a large read.
+	memory *fairshare.Reservation
 	// reservation is nil unless the request has been in stateEditing.
 	reservation   *reservation
 	nextInSession *prefetchedRequest
@@ -162,7 +167,7 @@ func (r *prefetchedRequest) markReadyIfRead() {
 func (r *prefetchedRequest) finishSequencing() {
 	r.batch.sequencedCount++
 	r.releaseReservation()
-	r.transaction.DropDocuments()
+	r.releaseMemory()
 	if r.Kind.IsRead() {
 		r.keys[0].Value.Data = nil
 		r.query = nil
@@ -183,7 +188,7 @@ func (r *prefetchedRequest) describeRead(offset int) (name []byte, options store
 	if r.Kind == api.KindGet {
 		return r.Key, forward.NewReadOptions(r.Request)
 	}
-	return r.Operations[offset].Key, r.keys[offset].GetReadOptions()
+	return r.Operations[offset].Key, r.transaction.GetReadOptions(offset)
 }
 
 // setValue completes the read of key, which belongs to r.

@@ -75,7 +75,7 @@ type Appender interface {
 //     gateway knows of that (deferral.go).
 //   - An entry carries whole rows, and is immutable once appended. Nothing after the sequencer evaluates an operation.
 //
-// The Expirer (expiry.go) proposes deletes from a scan of the store. They are prefetched, evaluated and logged like a
+// The Expirer (expiry.go) proposes deletes from a scan of the store. They are planned, evaluated and logged like a
 // client's, but have no session, ID or admission. The IndexBuilder (index_build.go) logs an index's first entries likewise.
 type Sequencer struct {
 	// safeIndexScope commits the writes of unused_ids.go.
@@ -128,7 +128,6 @@ type Sequencer struct {
 	sharedJobs   sharedJobs
 	reservations reservations
 	codec        *storedvalue.Codec
-	speculator   speculator
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
@@ -140,6 +139,8 @@ type Sequencer struct {
 	predecessors  []*commit.KeyOrder
 	writtenTables []*table
 	tableIDs      []api.TableID
+	// isRefreshing says that an evaluation is reading the overlay.
+	isRefreshing bool
 }
 
 // NewSequencer returns a Sequencer. Call SetState next.
@@ -161,8 +162,7 @@ func NewSequencer(
 		safeIndexScope: newSafeIndexScope("lost ID"),
 	}
 	s.outcomes = newOutcomeOverlay(s.seed)
-	s.speculator = speculator{s.codec, new(hotRows)}
-	s.currentRows = currentRows{overlay: &s.overlay, hotRows: s.speculator.hotRows}
+	s.currentRows = currentRows{sequencer: s, hotRows: new(hotRows)}
 	return s
 }
 

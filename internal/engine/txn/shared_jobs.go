@@ -53,6 +53,9 @@ func (s *Sequencer) startSharedJob(requests []*prefetchedRequest, onEnd func()) 
 			r.takeResults(copies[i])
 			r.leaveJob()
 		}
+		for _, ignored := range copies[len(job.requests):] {
+			ignored.setMemory(nil)
+		}
 		job.requests = nil
 		onEnd()
 	})
@@ -109,6 +112,7 @@ func copyRequests(requests []*prefetchedRequest) []*prefetchedRequest {
 // takeResults completes r from its copy, which a prefetcher has read for.
 func (r *prefetchedRequest) takeResults(read *prefetchedRequest) {
 	copy(r.keys, read.keys)
+	r.setMemory(read.memory)
 	r.requiredByteLimit, r.query = read.requiredByteLimit, read.query
 	r.needsRecord, r.record, r.lostRows = read.needsRecord, read.record, read.lostRows
 }

@@ -78,12 +78,15 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	if err := r.transaction.FindRejectedPut(); err != nil {
 		return err
 	}
+	if !s.hasCapacityForEdits(r) {
+		return s.describeRefusal(r, errOverlayFull)
+	}
 	s.markIDUsed(r)
 	pending := r.pending
 	pending.entry.WeakRules = writeScope.WeakRules
 	pending.entry.NeedsDecision = writeScope.IsRevocable
 	pending.entry.Proof = writeScope.Proof
-	ttlCount, conflict := r.transaction.Evaluate(s.getEnvironment())
+	ttlCount, conflict := s.evaluateWrite(r)
 	s.ttlWriteCount += ttlCount
 	s.tracker.Telemetry.AddOperations(r.Operations, conflict)
 	if conflict != nil {
@@ -134,10 +137,12 @@ type overlayRefresher struct{ sequencer *Sequencer }
 
 // RefreshKey implements evaluate.Refresher.
 func (r overlayRefresher) RefreshKey(operation *api.Operation, key *evaluate.Key) {
+	r.sequencer.isRefreshing = true
 	r.sequencer.readKey(key, operation.Key)
 	if operation.ReadsTombstone() {
 		r.sequencer.readTombstone(key, operation.Key)
 	}
+	r.sequencer.isRefreshing = false
 }
 
 // readKey replaces key's prefetched value if the overlay has a newer one.

@@ -47,6 +47,9 @@ func (h *machineHost) CountEvent(name string) {
 	s.countEvent(name)
 	h.hasOmittedWrite = h.hasOmittedWrite || name == "gateway_write_not_retained"
 	s.tracef("%s: event %s", h.node.name, name)
+	if name == "evaluation_panicked" {
+		s.fail(CheckerCrash, "%s has recovered from a panic of an evaluation", h.node.name)
+	}
 	if s.onEvent != nil {
 		s.onEvent(h.node, name)
 	}

@@ -25,9 +25,6 @@ const (
 	MaxSmallWork = 64 << 10
 	// rowWorkFactor accounts for decompressing and validating a row, and operandWorkFactor for parsing a request's text.
 	rowWorkFactor, operandWorkFactor = 2, 4
-	// maxPrefetchedDocumentBytes bounds the memory that a waiting request holds for each key. ComputeEdits has a larger row
-	// read when it needs it.
-	maxPrefetchedDocumentBytes = 16 << 10
 )
 
 // edit is the immutable result of one operation on one row.
@@ -41,11 +38,15 @@ type edit struct {
 	// timeConditions are left to Evaluate, because they must hold at the transaction's position in the log.
 	timeConditions []timeCondition
 	conflict       *logentry.Conflict
-	work           int
+	// panicError is the cause of conflict, or nil.
+	panicError      *PanicError
+	work, heldBytes int
 	// The remaining fields belong to a write of a table with indexes. rejection says why they do not accept the new row.
 	indexes   *IndexSet
 	changes   []indexChange
 	rejection error
+	// changeBytes is what changes count toward api.MaxIndexChangeBytes.
+	changeBytes int
 	// owners has the stored row of each of changes that is unique, unless needsOwners is set.
 	owners      []storage.RowRead
 	needsOwners bool
@@ -87,22 +88,18 @@ func (t *Transaction) WithKeys(keys []Key) Transaction {
 	return Transaction{operations: t.operations, keys: keys, hasDocuments: t.hasDocuments}
 }
 
-// DropDocuments frees the rows and the edits, after the last evaluation.
-func (t *Transaction) DropDocuments() {
-	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
-		t.keys[i].edit, t.keys[i].Value.Data = nil, nil
-	}
-}
-
 // ComputeEdits computes the edits that are missing or belong to other rows, unless that would take more than
-// workLimit, or a row that rows leaves out. With MaxWork and rows within maxBytes, it always completes.
-func (t *Transaction) ComputeEdits(codec *storedvalue.Codec, rows RowSource, workLimit int) (spentWork int, isComplete bool) {
+// workLimit, a row that rows leaves out, or more memory than meter gets. With MaxWork, rows within maxBytes and enough memory, it
+// always completes, and has then charged meter with what the edits hold. meter may be nil if workLimit is MaxSmallWork.
+func (t *Transaction) ComputeEdits(
+	codec *storedvalue.Codec, rows RowSource, workLimit int, meter *document.Meter,
+) (spentWork int, isComplete bool) {
 	// current has the row of each document key at its firstUse, after the operations so far.
 	var array [4]storedvalue.Value
 	current := append(array[:0], make([]storedvalue.Value, len(t.operations))...)
-	// totalWork is what Evaluate will count, which includes the edits that are reused.
-	totalWork := 0
-	for i := 0; i < len(t.operations) && totalWork <= MaxWork; i++ {
+	// The totals are what Evaluate will count, which includes the edits that are reused. It ends where one exceeds its limit.
+	totalWork, totalChangeBytes := 0, 0
+	for i := 0; i < len(t.operations) && totalWork <= MaxWork && totalChangeBytes <= api.MaxIndexChangeBytes; i++ {
 		operation, key, row := &t.operations[i], &t.keys[i], &current[t.keys[i].firstUse]
 		if !t.getFirstKey(i).hasDocument {
 			continue
@@ -113,15 +110,18 @@ func (t *Transaction) ComputeEdits(codec *storedvalue.Codec, rows RowSource, wor
 				*row = rows.GetRow(int(key.firstUse), t.getFirstKey(i), remainingWork/rowWorkFactor+1)
 			}
 			if indexes := t.getFirstKey(i).indexes; !key.edit.isValid(row, indexes, remainingWork) {
-				work := document.Work{Limit: min(workLimit-spentWork, remainingWork)}
+				work := document.Work{Limit: min(workLimit-spentWork, remainingWork), Meter: meter}
 				computed := computeEdit(editCodec{codec, rows.GetTextCache()}, operation, row, indexes, &work)
 				spentWork += min(work.Spent, work.Limit)
-				if computed.work <= remainingWork && (work.Spent > work.Limit || row.OmittedBytes > 0) {
+				if computed == nil || (computed.work <= remainingWork && (work.Spent > work.Limit || row.OmittedBytes > 0)) {
 					return spentWork, false
 				}
 				key.edit = computed
 			}
-			totalWork += key.edit.work
+			if meter.ChargeBytes(key.edit.heldBytes) != nil {
+				return spentWork, false
+			}
+			totalWork, totalChangeBytes = totalWork+key.edit.work, totalChangeBytes+key.edit.changeBytes
 			if key.edit.conflict != nil {
 				break // Evaluate ends here at the latest.
 			}
@@ -164,14 +164,25 @@ var conflictWorkLimit = newConflict(api.ConflictInvalidResult,
 	"the transaction's patches and IF conditions exceed the limit of %d MiB of parsed and copied text; split the transaction or the patch",
 	MaxWork>>20)
 
-// computeEdit stops once work is used up, and the edit then has conflictWorkLimit.
+// computeEdit stops once work is used up, and the edit then has conflictWorkLimit. It returns nil if memory is
+// lacking, and otherwise takes back its charges.
 func computeEdit(
 	codec editCodec, operation *api.Operation, row *storedvalue.Value, indexes *IndexSet, work *document.Work,
 ) *edit {
 	result := &edit{isFound: row.Found, input: row.Data, omittedBytes: row.OmittedBytes, indexes: indexes}
+	usedBytes := work.GetUsedBytes()
 	err := result.applyOperation(codec, operation, work)
-	result.work = work.Spent
-	if failure, ok := errors.AsType[*document.Failure](err); ok {
+	if errors.Is(err, document.ErrMemoryLimit) {
+		return nil
+	}
+	work.ResetUsedBytes(usedBytes)
+	if err != nil || result.rejection != nil {
+		result.changes, result.changeBytes, result.needsOwners = nil, 0, false
+	}
+	result.work, result.heldBytes = work.Spent, result.countHeldBytes()
+	if result.panicError, _ = errors.AsType[*PanicError](err); result.panicError != nil {
+		result.conflict = NewPanicConflict(result.panicError)
+	} else if failure, ok := errors.AsType[*document.Failure](err); ok {
 		result.conflict = newConflict(failure.Reason, "%s", failure.Cause)
 	} else if errors.Is(err, document.ErrWorkLimit) {
 		result.conflict = conflictWorkLimit
@@ -194,18 +205,23 @@ var (
 )
 
 // applyOperation sets output, timeConditions and the changes of the indexes.
-func (e *edit) applyOperation(codec editCodec, operation *api.Operation, work *document.Work) error {
+func (e *edit) applyOperation(codec editCodec, operation *api.Operation, work *document.Work) (err error) {
+	defer RecoverPanic(&err)
 	operandBytes := operation.CountConditionBytes()
 	if operation.Kind == api.OpPatch {
 		operandBytes += len(operation.Value)
 	}
-	err := work.Spend(rowWorkFactor*(e.omittedBytes+storedvalue.GetSize(e.input)) + operandWorkFactor*operandBytes)
+	err = work.Spend(rowWorkFactor*(e.omittedBytes+storedvalue.GetSize(e.input)) + operandWorkFactor*operandBytes)
 	if err != nil || e.omittedBytes > 0 {
 		return document.ErrWorkLimit
 	}
 	changesIndexes := e.indexes != nil && operation.WritesKey()
 	if !changesIndexes && !operation.ReadsDocument() {
 		return nil // Its edit only has the whole row read.
+	}
+	textBytes := storedvalue.GetSize(e.input) + operation.CountConditionBytes() + storedvalue.GetSize(operation.Value)
+	if err := work.ChargeBytes(CountScratchBytes(textBytes)); err != nil {
+		return err
 	}
 	var newDocument document.Value
 	if changesIndexes {
@@ -267,6 +283,9 @@ func (e *edit) applyPatch(
 		return nil, err
 	}
 	newText, err := patch.Apply(oldText, work)
+	if err == nil {
+		err = work.ChargeBytes(encodingFactor * len(newText))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -78,6 +78,7 @@ func (e *edit) computeChanges(operation *api.Operation, oldDocument, newDocument
 		newRow = index.NewRow(newDocument, e.indexes.memberNames, newMembers[:])
 	}
 	var oldArray, newArray [8]index.Entry
+	removed, added := oldArray[:0], newArray[:0]
 	for _, definition := range e.indexes.Definitions {
 		if err := work.Spend((len(oldDocument) + len(newDocument)) * len(definition.Fields) / fieldsPerWorkUnit); err != nil {
 			return err
@@ -89,30 +90,51 @@ func (e *edit) computeChanges(operation *api.Operation, oldDocument, newDocument
 		if newDocument != nil {
 			newFields = definition.LookupFields(&newRow)
 		}
-		removed, added, isUnchanged := oldArray[:0], newArray[:0], oldFields.IsEqual(&newFields)
+		removed, added = removed[:0], added[:0]
+		isUnchanged := oldFields.IsEqual(&newFields)
 		// Whether a put is rejected must not depend on the old row, which a build may have yet to reject.
 		if newDocument != nil && (!isUnchanged || operation.Kind == api.OpPut) {
 			if added, e.rejection = definition.AppendFieldEntries(added, operation.Key, newFields); e.rejection != nil {
 				return nil
 			}
 		}
+		if oldDocument != nil && !isUnchanged {
+			removed, _ = definition.AppendFieldEntries(removed, operation.Key, oldFields) // A rejected row has none.
+		}
+		if err := chargeEntries(work.Meter, definition, removed, added); err != nil {
+			return err
+		}
 		if isUnchanged {
 			continue
-		}
-		if oldDocument != nil {
-			removed, _ = definition.AppendFieldEntries(removed, operation.Key, oldFields) // A rejected row has none.
 		}
 		if err := work.Spend(e.appendDifference(definition, removed, added)); err != nil {
 			return err
 		}
 	}
+	if cap(e.changes) > 2*len(e.changes)+len(newArray) { // Most entries of an array are unchanged.
+		e.changes = slices.Clone(e.changes)
+	}
 	return nil
+}
+
+// chargeEntries follows their derivation, which BaseBytes covers, and precedes everything else that they allocate.
+func chargeEntries(meter *document.Meter, definition *index.Definition, removed, added []index.Entry) error {
+	byteCount := 0
+	for i := 0; meter != nil && i < len(removed); i++ {
+		byteCount += CountEntryBytes(removed[i])
+	}
+	for i := 0; meter != nil && i < len(added); i++ {
+		byteCount += (1 + len(definition.Predecessors)) * CountEntryBytes(added[i])
+	}
+	return meter.ChargeBytes(byteCount)
 }
 
 // appendDifference takes two sorted lists, and returns their size.
 func (e *edit) appendDifference(definition *index.Definition, removed, added []index.Entry) (byteCount int) {
 	start := len(e.changes)
-	e.changes = slices.Grow(e.changes, len(removed)+len(added))
+	if count := len(removed) + len(added); start+count > cap(e.changes) {
+		e.changes = slices.Grow(e.changes, max(count, start))
+	}
 	for len(removed)+len(added) > 0 {
 		order := len(added) - len(removed)
 		if len(removed) > 0 && len(added) > 0 {
@@ -126,7 +148,7 @@ func (e *edit) appendDifference(definition *index.Definition, removed, added []i
 			change.Entry, added = added[0], added[1:]
 		}
 		if byteCount += change.GetSize(); order != 0 {
-			e.changes = append(e.changes, change)
+			e.changes, e.changeBytes = append(e.changes, change), e.changeBytes+change.GetSize()
 			e.needsOwners = e.needsOwners || change.IsUnique()
 		}
 	}
@@ -190,6 +212,16 @@ func (t *Transaction) CountIndexChanges() (count int) {
 	return count
 }
 
+// CountIndexChangeBytes returns the size of those writes, at most.
+func (t *Transaction) CountIndexChangeBytes() (byteCount int) {
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		if result := t.keys[i].edit; result != nil {
+			byteCount += result.changeBytes
+		}
+	}
+	return byteCount
+}
+
 // FindRejectedPut follows a complete ComputeEdits. It returns the error for a put that no state of the table would accept.
 func (t *Transaction) FindRejectedPut() *api.Error {
 	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
@@ -243,7 +275,14 @@ func (e *edit) hasUncheckedValue() bool {
 func (t *Transaction) AppendOwnerReads(reads []storage.RowRead, options storedvalue.ReadOptions) []storage.RowRead {
 	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
 		if result := t.keys[i].edit; result != nil && result.needsOwners {
+			if len(reads)+len(result.changes) > cap(reads) {
+				reads = slices.Grow(reads, max(len(result.changes), len(reads)))
+			}
 			for _, change := range result.changes {
+				// An owner with a longer key is another row, and no more needs to be known of it.
+				if options.MaxValueBytes = len(change.Value); bytes.Equal(change.Key, index.ProgressKey) {
+					options.MaxValueBytes = 0
+				}
 				if change.IsUnique() {
 					reads = append(reads, storage.RowRead{Table: cmp.Or(change.checkedTable, change.definition.Table), Key: change.Key, Options: options})
 				}
@@ -338,10 +377,10 @@ func (w *indexWrites) addEdit(environment *Environment, key *Key) *logentry.Conf
 			}
 			w.writes = append(w.writes, write)
 		}
-		if w.byteCount += change.GetSize(); w.byteCount > api.MaxIndexChangeBytes {
-			return newConflict(api.ConflictInvalidResult,
-				"the transaction's changes of indexes exceed the limit of %d bytes; split it", api.MaxIndexChangeBytes)
-		}
+	}
+	if w.byteCount += result.changeBytes; w.byteCount > api.MaxIndexChangeBytes {
+		return newConflict(api.ConflictInvalidResult,
+			"the transaction's changes of indexes exceed the limit of %d bytes; split it", api.MaxIndexChangeBytes)
 	}
 	return nil
 }

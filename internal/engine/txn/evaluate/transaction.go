@@ -47,8 +47,6 @@ type Key struct {
 	readPart   api.RowPart
 	// hasDocument says that some operation on this key has readsDocument.
 	hasDocument bool
-	// isExpiring says that the row is read whole, whatever its size.
-	isExpiring bool
 	// indexes is nil unless the transaction writes the key, and its table has indexes.
 	indexes *IndexSet
 	// NeedsValue says that the caller has yet to read Value, with the options of GetReadOptions.
@@ -57,14 +55,6 @@ type Key struct {
 	Value storedvalue.Value
 	// Tombstone is set by the caller if the operation ReadsTombstone.
 	Tombstone api.Position
-}
-
-// GetReadOptions returns the options that omit what no operation needs of the row.
-func (k *Key) GetReadOptions() storedvalue.ReadOptions {
-	if k.hasDocument && !k.isExpiring {
-		return storedvalue.ReadOptions{MaxValueBytes: maxPrefetchedDocumentBytes}
-	}
-	return storedvalue.ReadOptions{VersionOnly: k.readPart < api.RowCounter, CounterOnly: k.readPart < api.RowValue}
 }
 
 // Environment is what an evaluation depends on, apart from the operations and their rows.

@@ -43,8 +43,8 @@ func TestPlanReadsOnlyWhatTheOperationsNeed(t *testing.T) {
 	for i, expected := range []bool{false, true, true, false} {
 		require.Equal(t, expected, transaction.keys[i].NeedsValue, "operation %d", i)
 	}
-	require.Equal(t, storedvalue.ReadOptions{VersionOnly: true, CounterOnly: true}, transaction.keys[1].GetReadOptions())
-	require.Equal(t, storedvalue.ReadOptions{CounterOnly: true}, transaction.keys[2].GetReadOptions())
+	require.Equal(t, storedvalue.ReadOptions{VersionOnly: true, CounterOnly: true}, transaction.GetReadOptions(1))
+	require.Equal(t, storedvalue.ReadOptions{CounterOnly: true}, transaction.GetReadOptions(2))
 	require.Len(t, transaction.entry.Writes, 3)
 	require.Zero(t, transaction.GetWriteOffset(3))
 }
@@ -82,8 +82,6 @@ func TestConflictRefreshesNoLaterKey(t *testing.T) {
 func TestExpiryLogsTheDeletedRow(t *testing.T) {
 	for expiresAt, expected := range map[int64]bool{0: false, 999: true, 1000: true, 1001: false} {
 		transaction := planOnOneTable(api.Operation{Kind: api.OpDelete, Key: []byte("k"), Condition: api.IfVersion})
-		transaction.PlanExpiry()
-		require.Zero(t, transaction.keys[0].GetReadOptions())
 		transaction.keys[0].Value = newRow("v")
 		transaction.keys[0].Value.ExpiresAt = expiresAt
 		require.Equal(t, expected, transaction.EvaluateExpiry(new(Environment), 1000))
