@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -60,6 +61,7 @@ type Log struct {
 	mutex        sync.Mutex
 	openCount    atomic.Int64
 	descriptors  descriptorShares
+	largeReads   *semaphore.Weighted
 	getScanCache func() *scanCache
 	// indexBytes is the size of the entries in memory.
 	indexBytes atomic.Int64
@@ -72,7 +74,7 @@ func Open(options Options) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{options: options, getScanCache: sync.OnceValue(func() *scanCache { return newScanCache(options.ScanMemory) })}
-	l.descriptors = divideDescriptors(options.MaxOpenFiles)
+	l.descriptors, l.largeReads = divideDescriptors(options.MaxOpenFiles), semaphore.NewWeighted(maxLargeReadBytes)
 	files, leftovers := selectFiles(names)
 	l.files.Store(&files)
 	end := uint64(FirstID)

@@ -1,12 +1,14 @@
 package valuelog
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
@@ -18,6 +20,10 @@ const (
 	// maxUnkeptCount bounds the descriptors that a reader holds for files that do not stay open.
 	maxUnkeptCount = 4
 )
+
+// A point read learns of a large record only here, after its caller has reserved memory for a small one. So the batches of
+// point reads above largeBatchBytes share maxLargeReadBytes, which keeps a disk busy.
+const largeBatchBytes, maxLargeReadBytes = maxBatchBytes + maxBatchBytes/2, 16 << 20
 
 // file is a finished file.
 type file struct {
@@ -89,17 +95,20 @@ var batchPool = sync.Pool{New: func() any { return new(readBatch) }}
 var largeMemoryPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // ReadRecords visits, in order, the value of each lookup whose record exists, until visit returns an error. offset is
-// that of the lookup, and value is valid only during the call. The reads of several lookups run in parallel.
+// that of the lookup, and value is valid only during the call. The reads of several lookups run in parallel. visit must not
+// read the log.
 func (l *Log) ReadRecords(lookups []Lookup, visit func(offset int, value []byte) error) error {
-	return l.readRecords(nil, lookups, visit)
+	return l.readRecords(nil, l.largeReads, lookups, visit)
 }
 
 // ScanRecords is ReadRecords for a part of a scan in key order, which later calls may continue.
 func (l *Log) ScanRecords(lookups []Lookup, visit func(offset int, value []byte) error) error {
-	return l.readRecords(l.getScanCache(), lookups, visit)
+	return l.readRecords(l.getScanCache(), nil, lookups, visit)
 }
 
-func (l *Log) readRecords(cache *scanCache, lookups []Lookup, visit func(offset int, value []byte) error) (err error) {
+func (l *Log) readRecords(
+	cache *scanCache, largeReads *semaphore.Weighted, lookups []Lookup, visit func(offset int, value []byte) error,
+) (err error) {
 	batch := batchPool.Get().(*readBatch)
 	defer batchPool.Put(batch)
 	batch.cache = cache
@@ -109,13 +118,20 @@ func (l *Log) readRecords(cache *scanCache, lookups []Lookup, visit func(offset 
 		for ; next < len(lookups) && !batch.isFull() && err == nil && l.reserveDescriptor(batch); next++ {
 			err = l.planRead(batch, next, lookups[next])
 		}
+		var heldBytes int64
+		if largeReads != nil && batch.byteCount > largeBatchBytes {
+			heldBytes = min(int64(batch.byteCount), maxLargeReadBytes)
+			_ = largeReads.Acquire(context.Background(), heldBytes) // It fails only when its context ends.
+		}
 		if err == nil {
 			batch.readBlocks()
 		}
 		if err = errors.Join(err, l.releaseFiles(batch)); err == nil {
 			err = batch.visitRecords(lookups, visit)
 		}
-		batch.releaseLargeMemory()
+		if batch.releaseLargeMemory(); heldBytes > 0 {
+			largeReads.Release(heldBytes)
+		}
 	}
 	return err
 }
@@ -158,7 +174,7 @@ func (b *readBatch) isFull() bool {
 // readBlocks leaves each of reads with an error, or with the result of verifyBlock as its buffer.
 func (b *readBatch) readBlocks() {
 	memory := &b.memory
-	if b.byteCount > maxBatchBytes+maxBatchBytes/2 {
+	if b.byteCount > largeBatchBytes {
 		b.largeMemory = largeMemoryPool.Get().(*[]byte)
 		memory = b.largeMemory
 	}
