@@ -1,11 +1,12 @@
 package jsonl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tervola/quorate/client"
@@ -24,24 +25,30 @@ type batch struct {
 	maxOperationCount int
 	keyHashes         []uint64
 
-	destination Destination
-	options     *ImportOptions
-	// expectsRows is shared by the import's batches, and says that the last of them to read its keys has found a row.
-	expectsRows *atomic.Bool
-	// The fields below belong to the batch's goroutine until ended is closed. nextLine is the first that it has not imported.
-	ended                             chan struct{}
+	// window is shared by the import's batches, which use only its fields that are safe for that.
+	window *window
+	// The fields below belong to the batch's goroutine until ended is closed.
+	ended chan struct{}
+	progress
+	// beforeDeferral is the progress at the first row that the batch has deferred, or nil.
+	beforeDeferral *progress
+	// isLast marks the batch of the deferred rows. isAtomic keeps it from bisecting a transaction for a duplicate.
+	isLast, isAtomic bool
+	unknown          *UnknownTransaction
+	err              error
+}
+
+type progress struct {
+	// nextLine is the first line that has been neither imported nor deferred.
 	nextLine                          int
 	rowCountByRule                    map[string]int
 	expiredRowCount, existingRowCount int
-	unknown                           *UnknownTransaction
-	err                               error
 }
 
 func (b *batch) getLastLine() int { return b.rows[len(b.rows)-1].lineNumber }
 
 func (b *batch) start(ctx context.Context, w *window) {
-	b.destination, b.options, b.expectsRows = w.destination, &w.options, &w.expectsRows
-	b.ended, b.rowCountByRule = make(chan struct{}), map[string]int{}
+	b.window, b.ended, b.rowCountByRule = w, make(chan struct{}), map[string]int{}
 	go func() {
 		defer close(b.ended)
 		b.err = b.commitRows(ctx, b.rows)
@@ -62,17 +69,23 @@ func (b *batch) hasEnded() bool {
 // write. Otherwise the bisection imports the lines before the rejected one, and names that line.
 func (b *batch) commitRows(ctx context.Context, rows []row) error {
 	lastLine := rows[len(rows)-1].lineNumber
+	if b.isLast { // Its rows are out of order.
+		b.nextLine, lastLine = slices.MinFunc(rows, compareLines).lineNumber, slices.MaxFunc(rows, compareLines).lineNumber
+	}
 	converted, expiredCount, err := b.convertExpiries(ctx, rows)
 	var written []row
 	var rule string
 	if err == nil {
 		written, rule, err = b.writeRows(ctx, converted, lastLine)
 	}
-	if half := len(rows) / 2; half > 0 && isRowRejection(err) {
+	if half := len(rows) / 2; half > 0 && isRowRejection(err) && (!b.isAtomic || !isDuplicate(err)) {
 		if err := b.commitRows(ctx, rows[:half]); err != nil {
 			return err
 		}
 		return b.commitRows(ctx, rows[half:])
+	}
+	if isDuplicate(err) && b.deferRow(&rows[0]) {
+		return nil
 	}
 	if err != nil {
 		return fmt.Errorf("lines %d to %d: %w", b.nextLine, lastLine, err)
@@ -80,10 +93,30 @@ func (b *batch) commitRows(ctx context.Context, rows []row) error {
 	b.nextLine = lastLine + 1
 	b.expiredRowCount += expiredCount
 	b.existingRowCount += len(converted) - len(written)
-	if rowCount := len(rows) - expiredCount - (len(converted) - len(written)); rowCount > 0 {
+	rowCount := len(rows) - expiredCount - (len(converted) - len(written))
+	if rowCount += b.window.deferred.remove(rows); b.isLast {
+		rowCount -= len(rows) // The deferred lines include these.
+	}
+	if rowCount > 0 {
 		b.rowCountByRule[rule] += rowCount
 	}
 	return nil
+}
+
+func compareLines(a, b row) int { return cmp.Compare(a.lineNumber, b.lineNumber) }
+
+// deferRow returns false if no later line can resolve the duplicate of r.
+func (b *batch) deferRow(r *row) (isDeferred bool) {
+	w := b.window
+	if b.isLast || w.options.IfAbsent || w.uniqueIndexes[r.table] == nil || !w.deferred.add(r) {
+		return false
+	}
+	if b.beforeDeferral == nil {
+		b.beforeDeferral = new(b.progress)
+		b.beforeDeferral.rowCountByRule = maps.Clone(b.rowCountByRule)
+	}
+	b.nextLine = r.lineNumber + 1
+	return true
 }
 
 func isRowRejection(err error) bool {
@@ -98,7 +131,7 @@ func isRowRejection(err error) bool {
 func (b *batch) convertExpiries(ctx context.Context, rows []row) (converted []row, expiredCount int, err error) {
 	var now time.Time
 	if slices.ContainsFunc(rows, func(r row) bool { return !r.expiresAt.IsZero() }) {
-		now, err = b.destination.GetTime(ctx)
+		now, err = b.window.destination.GetTime(ctx)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -109,7 +142,7 @@ func (b *batch) convertExpiries(ctx context.Context, rows []row) (converted []ro
 			row.ttl = row.expiresAt.Sub(now)
 		} else if !row.expiresAt.IsZero() {
 			expiredCount++
-			if b.options.IfAbsent {
+			if b.window.options.IfAbsent {
 				continue
 			}
 			row.isDelete = true
@@ -120,7 +153,7 @@ func (b *batch) convertExpiries(ctx context.Context, rows []row) (converted []ro
 }
 
 func (b *batch) commitOperations(ctx context.Context, lastLine int, operations []client.Operation) (rule string, _ error) {
-	receipt, err := b.destination.Commit(ctx, client.WriteOptions{Scope: b.options.Scope}, operations...)
+	receipt, err := b.window.destination.Commit(ctx, client.WriteOptions{Scope: b.window.options.Scope}, operations...)
 	failure, isFailure := errors.AsType[*client.Error](err)
 	if isFailure && failure.Code == client.ErrUnknown {
 		return b.resolveOutcome(ctx, failure, lastLine)
@@ -133,7 +166,7 @@ func (b *batch) commitOperations(ctx context.Context, lastLine int, operations [
 func (b *batch) resolveOutcome(ctx context.Context, unknown *client.Error, lastLine int) (string, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
 	defer cancel()
-	outcome, _ := b.destination.CancelSince(ctx, unknown.RequestID, unknown.Since) // A failure leaves no state.
+	outcome, _ := b.window.destination.CancelSince(ctx, unknown.RequestID, unknown.Since) // A failure leaves no state.
 	switch outcome.State {
 	case api.OutcomeCommitted.String():
 		return outcome.Rule, nil

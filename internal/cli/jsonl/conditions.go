@@ -27,7 +27,7 @@ const (
 // shows otherwise. A conflict names only one key, so it then reads all: a repetition for each would be quadratic.
 func (b *batch) writeRows(ctx context.Context, rows []row, lastLine int) (written []row, rule string, err error) {
 	markRepeatedKeys(rows)
-	mustRead := b.expectsRows.Load()
+	mustRead := b.window.expectsRows.Load()
 	for attemptCount := 1; ; attemptCount++ {
 		if mustRead {
 			if rows, err = b.readVersions(ctx, rows); err != nil {
@@ -37,11 +37,11 @@ func (b *batch) writeRows(ctx context.Context, rows []row, lastLine int) (writte
 		if len(rows) == 0 {
 			return nil, "", nil
 		}
-		rule, err = b.commitOperations(ctx, lastLine, buildOperations(rows, b.options.IfAbsent))
+		rule, err = b.commitOperations(ctx, lastLine, buildOperations(rows, b.window.options.IfAbsent))
 		switch failure := findFailedCondition(err); {
 		case failure == nil:
 			return rows, rule, err
-		case b.options.IfAbsent:
+		case b.window.options.IfAbsent:
 			// The reads may miss a row that another client keeps creating and deleting.
 			rows = slices.Delete(rows, failure.Operation-1, failure.Operation)
 		case mustRead && (len(rows) > 1 || attemptCount == maxAttemptCount):
@@ -68,7 +68,7 @@ func (b *batch) readVersions(ctx context.Context, rows []row) ([]row, error) {
 	for j := range rows {
 		if row := &rows[j]; !row.isRepeated {
 			group.Go(func() error {
-				item, err := b.destination.Get(ctx, row.table, string(row.key), client.ReadOptions{})
+				item, err := b.window.destination.Get(ctx, row.table, string(row.key), client.ReadOptions{})
 				row.exists, row.version = item.Found, item.Version
 				return err
 			})
@@ -77,8 +77,8 @@ func (b *batch) readVersions(ctx context.Context, rows []row) ([]row, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	b.expectsRows.Store(slices.ContainsFunc(rows, func(r row) bool { return r.exists }))
-	return slices.DeleteFunc(rows, func(r row) bool { return b.options.IfAbsent && (r.exists || r.isRepeated) }), nil
+	b.window.expectsRows.Store(slices.ContainsFunc(rows, func(r row) bool { return r.exists }))
+	return slices.DeleteFunc(rows, func(r row) bool { return b.window.options.IfAbsent && (r.exists || r.isRepeated) }), nil
 }
 
 // markRepeatedKeys sets isRepeated in each row whose key is that of an earlier one.

@@ -102,8 +102,8 @@ type importer struct {
 	window *window
 }
 
-// Import writes the lines of input, in their order for each key, and stops at the first line that it cannot import. The
-// result is valid also with an error.
+// Import writes the lines of input, in their order for each key, and stops at the first line that it cannot import. A
+// duplicate in a unique index is known to be one only at the end of the input. The result is valid also with an error.
 func Import(
 	ctx context.Context, destination Destination, input io.Reader, options ImportOptions,
 ) (ImportResult, error) {
@@ -124,7 +124,7 @@ func Import(
 	}
 	// The lines before a bad one are imported too.
 	err = errors.Join(i.importLines(ctx, input), i.startBatch(ctx))
-	err = cmp.Or(i.window.finishBatches(), err)
+	err = i.window.finishBatches(ctx, err)
 	i.window.result.Complete = err == nil
 	return i.window.result, err
 }

@@ -37,6 +37,8 @@ type row struct {
 	ttl        time.Duration
 	expiresAt  time.Time
 	isDelete   bool
+	// isTemporary marks a deletion that is no line, and only frees the unique values of a row that is then written.
+	isTemporary bool
 	// isRepeated says that an earlier row of the transaction has the key. Otherwise exists and version are the key's
 	// expected state.
 	isRepeated, exists bool

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
-	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/index"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // batchesPerSecond divides ImportOptions.RowsPerSecond, so that a low rate is not a few large transactions.
@@ -27,14 +30,18 @@ type window struct {
 	options      ImportOptions
 	maxBatchRows int
 	limiter      *rate.Limiter
-	// hasUniqueIndex is keyed by table.
-	hasUniqueIndex map[string]bool
-	seed           maphash.Seed
-	expectsRows    atomic.Bool
+	// uniqueIndexes is keyed by table.
+	uniqueIndexes map[string][]*index.Definition
+	seed          maphash.Seed
+	// expectsRows says that the last batch to read its keys has found a row.
+	expectsRows atomic.Bool
+	deferred    deferredRows
 	// running holds the batches that are not in result yet, oldest first. lastBatches has the last of them for each key.
 	running     []*batch
 	lastBatches map[uint64]*batch
 	result      ImportResult
+	// beforeDeferral is the result at the first deferred line, or nil. A failed import must resume there.
+	beforeDeferral *ImportResult
 	// err is that of the first batch that has failed.
 	err error
 }
@@ -42,8 +49,9 @@ type window struct {
 func newWindow(destination Destination, options ImportOptions) *window {
 	w := &window{
 		destination: destination, options: options, maxBatchRows: api.MaxOperations, limiter: rate.NewLimiter(rate.Inf, 0),
-		hasUniqueIndex: map[string]bool{}, seed: maphash.MakeSeed(), lastBatches: map[uint64]*batch{},
-		result: ImportResult{FirstLine: options.StartLine, NextLine: options.StartLine, RowCountByRule: map[string]int{}},
+		uniqueIndexes: map[string][]*index.Definition{}, seed: maphash.MakeSeed(), lastBatches: map[uint64]*batch{},
+		deferred: deferredRows{rows: map[rowKey]deferredRow{}},
+		result:   ImportResult{FirstLine: options.StartLine, NextLine: options.StartLine, RowCountByRule: map[string]int{}},
 	}
 	if options.RowsPerSecond > 0 {
 		w.maxBatchRows = min(max(options.RowsPerSecond/batchesPerSecond, 1), api.MaxOperations)
@@ -55,11 +63,11 @@ func newWindow(destination Destination, options ImportOptions) *window {
 
 func (w *window) loadUniqueIndexes(ctx context.Context) error {
 	indexes, err := w.destination.ListIndexes(ctx, "")
-	if errors.Is(err, client.ErrInvalid) {
-		return nil // A node of release 0.4.0 lacks the operation, and its cluster has no index.
-	}
-	for _, index := range indexes {
-		w.hasUniqueIndex[index.Table] = w.hasUniqueIndex[index.Table] || index.Unique
+	for _, status := range indexes {
+		if status.Unique {
+			definition := index.NewDefinition(&metadata.Table{Index: &metadata.Index{Fields: status.Fields, IsUnique: true}})
+			w.uniqueIndexes[status.Table] = append(w.uniqueIndexes[status.Table], definition)
+		}
 	}
 	return err
 }
@@ -69,7 +77,7 @@ func (w *window) startBatch(ctx context.Context, b *batch) error {
 	for j := range b.rows {
 		row := &b.rows[j]
 		keyHash := maphash.String(w.seed, row.table)
-		if !w.hasUniqueIndex[row.table] {
+		if w.uniqueIndexes[row.table] == nil {
 			keyHash += 3 * maphash.Bytes(w.seed, row.key) // A collision only delays the batch.
 		}
 		b.keyHashes = append(b.keyHashes, keyHash)
@@ -98,12 +106,51 @@ func (w *window) startBatch(ctx context.Context, b *batch) error {
 	return nil
 }
 
-// finishBatches waits for every batch, and returns the first error.
-func (w *window) finishBatches() error {
+// finishBatches waits for every batch, and returns the first error. inputErr is the one that has ended the input, or nil.
+func (w *window) finishBatches(ctx context.Context, inputErr error) error {
 	for len(w.running) > 0 {
 		w.finishOldest()
 	}
-	return w.err
+	// Rows from the failed line on are repeated anyway.
+	maps.DeleteFunc(w.deferred.rows, func(_ rowKey, r deferredRow) bool { return w.err != nil && r.firstLine >= w.result.NextLine })
+	if (w.err == nil || isRowRejection(w.err)) && ctx.Err() == nil && len(w.deferred.rows) > 0 {
+		b := &batch{window: w, isLast: true, progress: progress{rowCountByRule: map[string]int{}}}
+		if err := w.commitDeferred(ctx, b); err != nil {
+			w.err = errors.Join(err, cmp.Or(w.err, inputErr)) // A line after the bad one might have freed the value.
+		}
+		b.nextLine = w.result.NextLine
+		w.result.addProgress(&b.progress)
+		if b.unknown != nil {
+			w.result.LaterUnknown = append(w.result.LaterUnknown, *b.unknown)
+		}
+	}
+	if len(w.deferred.rows) == 0 {
+		return cmp.Or(w.err, inputErr)
+	}
+	w.resumeAtDeferral()
+	return cmp.Or(w.err, inputErr, context.Cause(ctx))
+}
+
+// resumeAtDeferral counts all that has followed the first deferred line as later rows.
+func (w *window) resumeAtDeferral() {
+	last := w.result
+	w.result = *w.beforeDeferral
+	w.result.LaterRowCount = last.LaterRowCount + last.RowCount - w.result.RowCount + last.ExpiredRowCount - w.result.ExpiredRowCount
+	w.result.LaterUnknown = last.LaterUnknown
+	if last.LastUnknownLine != 0 {
+		unknown := UnknownTransaction{last.NextLine, last.LastUnknownLine, last.UnknownID, last.UnknownSince}
+		w.result.LaterUnknown = slices.Insert(last.LaterUnknown, 0, unknown)
+	}
+}
+
+func (r *ImportResult) addProgress(p *progress) {
+	r.NextLine = p.nextLine
+	for rule, count := range p.rowCountByRule {
+		r.RowCount += count
+		r.RowCountByRule[rule] += count
+	}
+	r.ExpiredRowCount += p.expiredRowCount
+	r.ExistingRowCount += p.existingRowCount
 }
 
 func (w *window) finishOldest() {
@@ -126,13 +173,13 @@ func (w *window) finishOldest() {
 		}
 		return
 	}
-	w.err, result.NextLine = b.err, b.nextLine
-	for rule, count := range b.rowCountByRule {
-		result.RowCount += count
-		result.RowCountByRule[rule] += count
+	if w.beforeDeferral == nil && b.beforeDeferral != nil {
+		w.beforeDeferral = new(*result)
+		w.beforeDeferral.RowCountByRule = maps.Clone(result.RowCountByRule)
+		w.beforeDeferral.addProgress(b.beforeDeferral)
 	}
-	result.ExpiredRowCount += b.expiredRowCount
-	result.ExistingRowCount += b.existingRowCount
+	w.err = b.err
+	result.addProgress(&b.progress)
 	if b.unknown != nil {
 		result.LastUnknownLine, result.UnknownID, result.UnknownSince = b.unknown.LastLine, b.unknown.ID, b.unknown.Since
 	}

@@ -36,6 +36,9 @@ type allocator struct {
 	stop      chan struct{}
 	done      chan struct{}
 
+	// recycleMutex is held while a released segment loses its name, which a shrunk copy must not take afterwards.
+	recycleMutex sync.Mutex
+
 	mutex sync.Mutex
 	// released is processed in order, so a crash never leaves a gap among the remaining segments.
 	released []*segment
@@ -135,8 +138,11 @@ func (a *allocator) recycleReleased() error {
 		if len(released) == 0 {
 			return nil
 		}
+		a.recycleMutex.Lock()
 		free := &segment{path: a.directory.getPath(released[0].sequence, freeExtension), fileBytes: released[0].fileBytes}
-		if err := a.directory.renameDurably(released[0].path, free.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := a.directory.renameDurably(released[0].path, free.path)
+		a.recycleMutex.Unlock()
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		a.mutex.Lock()

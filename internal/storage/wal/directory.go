@@ -16,9 +16,10 @@ import (
 const (
 	segmentExtension   = "log"
 	orphanExtension    = "orphan"
-	freeExtension      = "free" // A segment file that is released or being prepared.
-	temporaryExtension = "tmp"  // An orphan log or a repaired segment that is being written.
-	tornExtension      = "torn" // An empty file, whose number is storage.LogState.TornEpoch.
+	freeExtension      = "free"   // A segment file that is released or being prepared.
+	temporaryExtension = "tmp"    // An orphan log or a repaired segment that is being written.
+	shrunkExtension    = "shrunk" // A copy of a sealed segment that is being written.
+	tornExtension      = "torn"   // An empty file, whose number is storage.LogState.TornEpoch.
 )
 
 // directory performs the file operations of one log.

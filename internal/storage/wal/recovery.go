@@ -51,7 +51,7 @@ func (l *Log) recoverFiles() error {
 
 func (d *directory) removeUnfinishedFiles() error {
 	files, err := d.listFiles()
-	for _, extension := range []string{freeExtension, temporaryExtension} {
+	for _, extension := range []string{freeExtension, temporaryExtension, shrunkExtension} {
 		for _, number := range files[extension] {
 			err = errors.Join(err, d.fs.Remove(d.getPath(number, extension)))
 		}

@@ -6,9 +6,9 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-// Each start and each truncation leaves the rest of a segment unused. Those bytes hold no frames, so they do not count
-// toward the retention, up to the size of maxUnusedSegmentCount segments. That limit keeps a node that restarts in a
-// loop from filling its disk. See journal/bugs/f413-restart-shortens-the-log.md.
+// Each start and each truncation leaves the rest of a segment unused, until startShrink has freed it. Those bytes hold no
+// frames, so they do not count toward the retention, up to the size of maxUnusedSegmentCount segments. That limit keeps a
+// node whose shrinks fail from filling its disk. See journal/bugs/f413-restart-shortens-the-log.md.
 const maxUnusedSegmentCount = 8
 
 func (l *Log) getMaxUnusedBytes() int64 { return maxUnusedSegmentCount * l.options.SegmentBytes }

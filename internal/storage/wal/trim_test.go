@@ -89,3 +89,24 @@ func TestSegmentsOfEarlierRunsAreTrimmedOnceNewFramesFillTheRetention(t *testing
 		require.NoError(t, log.Close())
 	}
 }
+
+func TestNoNumberOfRestartsOrTruncationsShortensTheRetainedLog(t *testing.T) {
+	const roundCount, retainBytes = 4 * maxUnusedSegmentCount, 16 * testSegmentBytes
+	options := Options{FS: vfs.NewMem(), FirstSegmentBytes: testSegmentBytes, SegmentBytes: testSegmentBytes}
+	var expected []logentry.Frame
+	for range roundCount {
+		log := openLog(t, "/log", options)
+		kept := appendFrames(t, log, 1, 100)[:1]
+		require.NoError(t, log.Truncate(kept[0].Last(), nil))
+		expected = slices.Concat(expected, kept, appendFrames(t, log, 1, 100))
+		_, err := log.Trim(math.MaxUint64, retainBytes)
+		require.NoError(t, err)
+		require.True(t, areSameFrames(expected, readAllFrames(t, log)), "the log starts at %s", log.segments[0].base)
+		require.NoError(t, log.Scrub(func(int) error { return nil }))
+		require.NoError(t, log.Close())
+	}
+	inspection, err := InspectLog("/log", options)
+	require.NoError(t, err)
+	require.Len(t, inspection.Runs, 1)
+	require.False(t, inspection.IsEndLost)
+}
