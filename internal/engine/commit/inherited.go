@@ -21,6 +21,8 @@ type Inheritance struct {
 	logs  []metadata.SealedLog
 	// soleHolders holds the nodes that meet an earlier epoch's log grant alone: one half of two data nodes.
 	soleHolders api.NodeSet
+	// assumesProofs and assumesFence replace what the state no longer has. See AssumeLostEvidence.
+	assumesProofs, assumesFence bool
 	// epoch is read from the last frame added.
 	epoch   uint64
 	decoder logentry.Decoder
@@ -51,6 +53,12 @@ func NewInheritance(state *metadata.State, lastEpoch uint64) *Inheritance {
 	return h
 }
 
+// AssumeLostEvidence precedes AddFrame in a recovery whose state has closed the grants of the log's last epoch. That state
+// no longer shows which proofs were met, so each counts as met. If lacksFence is set, a fence on any weak rule may have lifted.
+func (h *Inheritance) AssumeLostEvidence(lacksFence bool) {
+	h.assumesProofs, h.assumesFence = true, lacksFence
+}
+
 // AddFrame examines the frame that follows the last one added. The caller adds the frames above its commit index.
 func (h *Inheritance) AddFrame(frame *logentry.Frame) error {
 	if frame.Epoch != h.epoch {
@@ -70,7 +78,8 @@ func (h *Inheritance) AddFrame(frame *logentry.Frame) error {
 			h.candidates = append(h.candidates, inheritedEntry{
 				index: frame.FirstIndex + uint64(offset), dependencies: inherited.Dependencies, proof: inherited.Proof,
 				needsDecision: inherited.NeedsDecision,
-				isFenced:      h.fence != nil && merge.HasGrantFor(h.fence.Grants, inherited),
+				isFenced: (h.assumesFence && len(inherited.WeakRules) > 0) ||
+					(h.fence != nil && merge.HasGrantFor(h.fence.Grants, inherited)),
 			})
 		}
 	}
@@ -104,7 +113,8 @@ func (h *Inheritance) findAwaitedProvers(candidate *inheritedEntry) api.NodeSet 
 // FindAwaited waits for, so only a recovery, which gives up the awaited nodes, may call it earlier.
 func (h *Inheritance) ListRevoked() (aborted, suspended []uint64) {
 	for _, candidate := range h.candidates {
-		isProven := merge.IsProven(candidate.proof, candidate.index, h.logs) || h.findAwaitedProvers(&candidate) != 0
+		isProven := merge.IsProven(candidate.proof, candidate.index, h.logs) || h.findAwaitedProvers(&candidate) != 0 ||
+			(h.assumesProofs && candidate.proof != nil)
 		isUndecided := candidate.needsDecision && !h.decided[candidate.index]
 		// A proof shows only that the write has met a step. It commits no earlier than the writes that it has read.
 		isInDoubt := (isUndecided && !isProven) || candidate.dependsOnAny(suspended)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
-	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage/kvstore"
@@ -22,6 +21,8 @@ type Recovery struct {
 	// Result has Position and Losses, and the old cluster's State until CreateCluster succeeds.
 	Result
 	survivors []*survivor
+	// stateEpoch is that of the survivor with the latest state.
+	stateEpoch uint64
 	// joiners contribute nothing: they are of the cluster that an earlier recovery in place of a survivor has replaced.
 	joiners []*survivor
 	// holder has the longest log in the history; unapplied is the part of it that its store lacks.
@@ -31,6 +32,8 @@ type Recovery struct {
 	orphans []frameRange
 	// hasPendingLoss says that the failover which has ended the log's last epoch may have lost safe entries.
 	hasPendingLoss bool
+	// lacksFence says that no survivor's state has a fence of the log's last epoch.
+	lacksFence bool
 	// extendsLog says that the holder's log gets each frame that the recovery applies.
 	extendsLog bool
 }
@@ -108,21 +111,26 @@ func (r *Recovery) planLosses() error {
 	fenced := slices.DeleteFunc(listTableIDs(r.State), func(id api.TableID) bool {
 		return !slices.Contains(logged.Fenced, id)
 	})
-	r.addLiftedFences(fenced)
+	lifted, err := r.removeLiftedFences(logged)
+	if err != nil {
+		return err
+	}
+	r.addLiftedFences(logged)
+	r.lacksFence = r.State.FindFence(r.Position.Epoch) == nil
 	tailLosses := listTailLosses(r.State, r.Position)
 	r.hasPendingLoss = r.State.FindPendingLoss(r.Position.Epoch) != nil
 	r.addPendingLosses(tailLosses)
+	possible, err := r.listPossibleLosses(fenced)
+	if err != nil {
+		return err
+	}
+	r.addGrantedFences(logged) // Such a fence may lack grants, so it replaces no loss record.
 	for i := range r.State.Fences {
 		if err := r.planMerge(&r.State.Fences[i]); err != nil {
 			return err
 		}
 	}
-	possibleFences := listPossibleFences(r.State, r.findUnfencedEpoch(), r.Position, fenced)
-	possible, err := listFenceLosses(r.holder.store, possibleFences)
-	if err != nil {
-		return err
-	}
-	r.Losses = slices.Concat(r.Losses, possible, tailLosses)
+	r.Losses = slices.Concat(r.Losses, lifted, possible, tailLosses)
 	return r.addSkippedLosses(r.holder.store, r.State, r.State.ListUnexaminedEpochs())
 }
 
@@ -154,7 +162,7 @@ func (r *Recovery) selectState() error {
 			return fmt.Errorf("%s: it belongs to cluster %s, but an earlier directory belongs to cluster %s", s.directory.Path,
 				s.State.ClusterID, r.State.ClusterID)
 		case r.State == nil || s.State.Version > r.State.Version:
-			r.State = s.State
+			r.State, r.stateEpoch = s.State, s.stateEpoch
 		}
 	}
 	return nil
@@ -235,31 +243,12 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 func (r *Recovery) fillStore(ctx context.Context, data *kvstore.Store, old *metadata.State) error {
 	err := r.applyLog(ctx, data, old)
 	if err == nil {
-		err = r.commitIntents(data, old.History)
+		err = r.commitIntents(ctx, data, old.History)
 	}
 	for i := 0; err == nil && i < len(old.Fences); i++ {
 		err = r.mergeOrphans(ctx, data, &old.Fences[i], r.orphans[i])
 	}
 	return err
-}
-
-// isAtEpochEnd reports whether a known failover has ended the last epoch of the log exactly at Position, and
-// has lost no decision.
-func (r *Recovery) isAtEpochEnd(history metadata.History) bool {
-	end, _ := history.FindEnd(r.Position.Epoch)
-	return end == r.Position.Index && !r.hasPendingLoss
-}
-
-// listRevoked returns the writes that a known failover has aborted. Without one, a write that lacks its commit
-// decision may have been acknowledged with that decision on nodes that are lost.
-func (r *Recovery) listRevoked(ctx context.Context, old *metadata.State) ([]uint64, error) {
-	if !r.isAtEpochEnd(old.History) {
-		return nil, nil
-	}
-	inheritance := commit.NewInheritance(old, r.Position.Epoch)
-	err := r.unapplied.visitFrames(ctx, inheritance.AddFrame)
-	aborted, _ := inheritance.ListRevoked()
-	return aborted, err
 }
 
 // applyLog commits every entry that neither an abort record nor a known failover has aborted.
@@ -311,22 +300,6 @@ func (r *Recovery) mergeOrphans(
 	lastIndex := max(orphans.last.Index, lastMerged)
 	dropped, err := merge.ConvertOrphans(data, r.State.History, fence, lastIndex, scan, applyMerged)
 	r.Losses = dropped.AppendLoss(r.Losses, fence.Epoch, fence.GetTables())
-	return err
-}
-
-// commitIntents commits the suspended writes. One may have been acknowledged with its copy on nodes that are lost,
-// unless the log reaches the end of its epoch: then the next leader has aborted it, and the new cluster does the same.
-func (r *Recovery) commitIntents(data *kvstore.Store, history metadata.History) error {
-	copies, err := data.ListIntents()
-	if r.isAtEpochEnd(history) {
-		// Those of earlier epochs wait for a merge.
-		isAborted := func(copied *logentry.Entry) bool { return copied.Version.Epoch == r.Position.Epoch }
-		copies = slices.DeleteFunc(copies, isAborted)
-	}
-	for i := 0; err == nil && i < len(copies); i++ {
-		r.addUndecided(copies[i].Version, copies[i])
-		err = r.applyCopy(data, copies[i])
-	}
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/scope"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
@@ -53,6 +54,7 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 		state.History = history[:test.epochCount]
 		state.Fences = test.fences
 		state.SealedLogs = test.logs
+		state.Grants = []metadata.Grant{{Epoch: 1, Rule: scope.NewBaseRule(0b111), Eligible: 0b111}} // No fence has lifted.
 		rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {
 			return log.Append(frames[:test.frameCount])
 		}))

@@ -25,6 +25,8 @@ import (
 // survivor is the data directory of a stopped node.
 type survivor struct {
 	*control.DiskInfo
+	// stateEpoch is the last epoch whose election the control records have. See completeHistory.
+	stateEpoch   uint64
 	directory    *datadir.Directory
 	storeOptions kvstore.Options
 	// changesLog says that the recovery writes to the log, or to the Origin beside it.
@@ -53,6 +55,9 @@ func (s *survivor) openFiles(path string) error {
 	rejected, err := directory.ListRejected()
 	if err == nil {
 		s.DiskInfo, err = findControlRecords(directory, rejected)
+	}
+	if err == nil && len(s.State.History) > 0 {
+		s.stateEpoch = s.State.History[len(s.State.History)-1].Epoch
 	}
 	if err == nil && s.changesLog {
 		err = directory.DetachLog()
@@ -104,16 +109,19 @@ func (s *survivor) openData(path string) (err error) {
 	s.log = log
 	s.closers = append(s.closers, log)
 	s.logState, err = log.LoadState(s.store.GetApplied().Index)
-	if err != nil || s.hasMergeFrames() {
+	if err != nil {
 		return err
 	}
-	return s.completeHistory()
+	if s.hasMergeFrames() {
+		return s.completeHistory(s.interrupted.Position)
+	}
+	return s.completeHistory(s.logState.Last)
 }
 
-// completeHistory adds the log's last epoch to the history, if the control file that recorded its election is lost.
+// completeHistory adds the epoch of last to the history, if the control file that recorded its election is lost.
 // An intact node never has an entry of an epoch that is later than its history.
-func (s *survivor) completeHistory() error {
-	state, last := s.State, s.logState.Last
+func (s *survivor) completeHistory(last api.Position) error {
+	state := s.State
 	if last.Epoch == 0 || (len(state.History) > 0 && last.Epoch <= state.History[len(state.History)-1].Epoch) {
 		return nil
 	}
