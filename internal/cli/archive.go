@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/node/backup"
@@ -20,6 +22,7 @@ type ArchiveCommand struct {
 
 // Run implements the command.
 func (c *ArchiveCommand) Run(ctx context.Context) error {
+	signal.Ignore(syscall.SIGHUP) // Each connection reads the authorities again, so a reload has nothing to do.
 	output, err := archive.Open(c.Output)
 	if err != nil {
 		return err

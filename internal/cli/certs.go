@@ -3,8 +3,11 @@ package cli
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/certs"
 	"github.com/tervola/quorate/internal/node/config"
 )
@@ -14,7 +17,7 @@ type CertsCommand struct {
 	Config string   `required:"" placeholder:"FILE" help:"The cluster's configuration file."`
 	Output string   `required:"" type:"path" placeholder:"DIRECTORY" help:"Directory for the files; existing ones are kept."`
 	Days   uint16   `default:"825" help:"Validity of the nodes' certificates."`
-	Router []string `placeholder:"HOST" help:"Also create router.crt, for these names and addresses under which clients reach the routers."`
+	Router []string `placeholder:"HOST" help:"Also create router.crt, for these names and addresses under which clients reach the routers. The default is those of a router.crt beside the configured ca."`
 }
 
 // Run implements the command.
@@ -22,6 +25,12 @@ func (c *CertsCommand) Run() error {
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return err
+	}
+	// A new authority must also replace the routers' certificate.
+	if len(c.Router) == 0 && cluster.TLS != nil && !slices.ContainsFunc(cluster.GetMembers(), isNamedRouter) {
+		if c.Router, err = certs.ReadRouterHosts(filepath.Dir(cluster.TLS.CA)); err != nil {
+			return err
+		}
 	}
 	created, err := certs.Generate(c.Output, cluster.GetMembers(), time.Duration(c.Days)*24*time.Hour, c.Router...)
 	if err != nil {
@@ -35,4 +44,8 @@ func (c *CertsCommand) Run() error {
 			certificatePath, keyPath)
 	}
 	return nil
+}
+
+func isNamedRouter(member metadata.Member) bool {
+	return strings.EqualFold(member.Name, certs.RouterName)
 }

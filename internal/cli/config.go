@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"net"
 
 	"github.com/tervola/quorate/internal/base/textfile"
 	"github.com/tervola/quorate/internal/cli/console"
@@ -69,8 +70,16 @@ func (c *configCheckCommand) checkSecurity(cluster *config.Config) (warnings []s
 	}
 	switch {
 	case cluster.TLS != nil && c.Node != "":
-		_, err = loadNodeIdentity(cluster, c.Node)
-		return warnings, err
+		identity, err := loadNodeIdentity(cluster, c.Node)
+		if err != nil {
+			return nil, err
+		}
+		member := metadata.Membership{Members: members}.FindMember(c.Node)
+		host, _, _ := net.SplitHostPort(member.GetDialableClientAddress())
+		if err := identity.GetCredentials().Config.Certificates[0].Leaf.VerifyHostname(host); err != nil && member.Role.HasData() {
+			return nil, fmt.Errorf("clients and routers cannot verify node %s at its client_address: %w", c.Node, err)
+		}
+		return warnings, nil
 	case cluster.TLS != nil:
 		_, err = textfile.ReadAuthorities(cluster.TLS.CA)
 		return append(warnings, "no certificate or key was checked: pass --node NAME on each machine"), err

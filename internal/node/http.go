@@ -48,7 +48,7 @@ func (n *node) serveHTTP(server *http.Server, listener net.Listener) {
 
 // newHandler returns the root HTTP handler for current, which is nil between instances.
 func (n *node) newHandler(current *instance) http.Handler {
-	config := httpapi.Config{AllowedHosts: n.listHostNames()}
+	config := httpapi.Config{AllowedHosts: n.listHostNames(), TLS: n.options.TLS}
 	if current != nil && current.data != nil {
 		config.Service = current.data.frontend.Service
 	} else if n.self.Role.HasData() {
@@ -64,15 +64,12 @@ func (n *node) newHandler(current *instance) http.Handler {
 	return httpapi.New(config)
 }
 
-// listHostNames returns the names in this node's addresses and certificate.
+// listHostNames returns the names in this node's addresses.
 func (n *node) listHostNames() (names []string) {
 	for _, address := range getListenAddresses(n.self) {
 		if name, _, err := net.SplitHostPort(address); err == nil {
 			names = append(names, name)
 		}
-	}
-	if n.options.TLS != nil {
-		names = append(names, n.options.TLS.GetCredentials().Config.Certificates[0].Leaf.DNSNames...)
 	}
 	return names
 }

@@ -32,6 +32,7 @@ func (n *node) getHealth() (health admin.Health) {
 		health.NotReadyReason = err.Error()
 	}
 	health.Release = api.GetRelease()
+	health.IsWithoutRecords = n.discovery.isEmpty.Load() || n.discovery.isJoining.Load()
 	if current := n.instance.Load(); current != nil && current.data != nil {
 		health.Routers = current.data.frontend.Links.ListRouters()
 		health.ArchiverRelease = current.data.archive.GetEarliestRelease()

@@ -26,7 +26,7 @@ type backend struct {
 
 // repeatableOperations change nothing, or the same thing again.
 var repeatableOperations = slices.Concat(service.LocalOperations, service.DiagnosticOperations, []string{
-	api.AdminTableList, api.AdminScopeList, api.AdminScopeExplain, api.AdminScopeAdvise,
+	api.AdminTableList, api.AdminIndexList, api.AdminScopeList, api.AdminScopeExplain, api.AdminScopeAdvise,
 	api.AdminUserList, api.AdminConsumerList, api.AdminLossWrites, api.AdminTableSizes, api.AdminHotKeys,
 })
 

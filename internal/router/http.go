@@ -128,7 +128,11 @@ func (r *Router) newHTTPServer(socket *net.TCPListener, limits *clientlistener.L
 	s := &httpServer{router: r, listener: clientlistener.New(socket, r.getMaxInputAge(), limits)}
 	s.listener.IsHTTP = true
 	monitoring := httpapi.NewMonitoringMux(r.metrics.registry, nil, r.checkReadiness, r.options.Pprof)
-	apiHandler := httpapi.New(httpapi.Config{Service: r.service, AllowedHosts: r.listHostNames(), ReviewLogin: s.reviewLogin})
+	config := httpapi.Config{Service: r.service, AllowedHosts: r.listHostNames(), ReviewLogin: s.reviewLogin}
+	if r.options.ServerTLS != nil {
+		config.TLS = r.options.TLSSource
+	}
+	apiHandler := httpapi.New(config)
 	getLimits := func() (maxBusy, maxAge time.Duration) { return r.getMaxUnstampedWait(), r.getMaxInputAge() }
 	s.server = httpapi.NewServer(httpapi.LimitConnectionAge(getLimits, func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Connection", "close") // Only reviewLogin keeps it open.
@@ -152,15 +156,12 @@ func (r *Router) newHTTPServer(socket *net.TCPListener, limits *clientlistener.L
 	return s
 }
 
-// listHostNames returns the names in the router's addresses and certificate.
+// listHostNames returns the names in the router's addresses.
 func (r *Router) listHostNames() (names []string) {
 	for _, address := range []string{r.options.ListenAddress, r.options.HTTPAddress} {
 		if name, _, err := net.SplitHostPort(address); err == nil {
 			names = append(names, name)
 		}
-	}
-	if r.options.ServerTLS != nil {
-		names = append(names, r.options.TLSSource.GetCredentials().Config.Certificates[0].Leaf.DNSNames...)
 	}
 	return names
 }

@@ -30,6 +30,7 @@ func (r *Router) waitForSuccessor(ctx context.Context, sockets *listeningSockets
 		return nil
 	}
 	defer sockets.successors.Close()
+	takeover.AdoptListener(sockets.successors)
 	var offers sync.WaitGroup
 	defer offers.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)

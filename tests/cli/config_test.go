@@ -3,6 +3,7 @@ package cli_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -39,6 +40,14 @@ func TestConfigCheckFindsWhatServeWouldRefuse(t *testing.T) {
 	s.requireFailure("ca.crt", writeConfig(tls+node)...)
 	s.runCommand("certs", "--config", path, "--output", filepath.Join(directory, "certs"))
 	assert.NotContains(t, s.runCommand(writeConfig(tls+node, "--node", "a1")...), "WARNING")
+	moved := tls + strings.Replace(node, ":7400", "192.0.2.2:7400", 1)
+	s.requireFailure("cannot verify node a1", writeConfig(moved, "--node", "a1")...)
+	s.requireFailure("a1.crt is not valid for 192.0.2.2", "certs", "--config", path, "--output", filepath.Join(directory, "certs"))
+	writeConfig(tls + node)
+	s.runCommand("certs", "--config", path, "--output", filepath.Join(directory, "certs"), "--router", "*.db.test")
+	s.requireFailure("router.crt is not valid for db.test", "certs", "--config", path, "--output", filepath.Join(directory, "certs"),
+		"--router", "db.test")
+	assert.Contains(t, s.runCommand("certs", "--config", path, "--output", filepath.Join(directory, "new")), "[ca a1 router]")
 	require.NoError(t, os.Remove(filepath.Join(directory, "certs", "a1.key")))
 	assert.Contains(t, s.runCommand(writeConfig(tls+node)...), "no certificate or key was checked")
 	s.requireFailure("a1.key", writeConfig(tls+node, "--node", "a1")...)

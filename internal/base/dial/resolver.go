@@ -2,9 +2,12 @@ package dial
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -71,6 +74,9 @@ func (r *hostRecord) joinLookup() *lookup {
 
 func (r *hostRecord) runLookup(l *lookup) {
 	ips, err := net.DefaultResolver.LookupHost(context.Background(), r.host)
+	if err == nil {
+		ips = append(ips, r.listUnansweredIPs(ips)...)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
@@ -78,6 +84,23 @@ func (r *hostRecord) runLookup(l *lookup) {
 	}
 	l.err, r.running = err, nil
 	close(l.ended)
+}
+
+// listUnansweredIPs returns the last addresses of a family that ips lacks, unless the resolver confirms that it has none.
+// A lookup succeeds even if the query of one family has failed.
+func (r *hostRecord) listUnansweredIPs(ips []string) (kept []string) {
+	for network, isIPv6 := range map[string]bool{"ip4": false, "ip6": true} {
+		isOfOtherFamily := func(ip string) bool { return strings.Contains(ip, ":") != isIPv6 }
+		last := slices.DeleteFunc(slices.Clone(r.getLastIPs()), isOfOtherFamily)
+		if len(last) == 0 || len(slices.DeleteFunc(slices.Clone(ips), isOfOtherFamily)) > 0 {
+			continue
+		}
+		_, err := net.DefaultResolver.LookupIP(context.Background(), network, r.host)
+		if failure, isLookupError := errors.AsType[*net.DNSError](err); err == nil || (isLookupError && !failure.IsNotFound) {
+			kept = append(kept, last...)
+		}
+	}
+	return kept
 }
 
 // resolveIPs returns the answer of a lookup, or the last answer if that lookup fails or exceeds freshAnswerTimeout. In the

@@ -72,6 +72,23 @@ func TestLastAnswerOutlastsEveryFailureOfDNS(t *testing.T) {
 	}
 }
 
+func TestFamilyKeepsItsLastAnswerUntilItsOwnQuerySucceeds(t *testing.T) {
+	name := dnstest.NewName(dnstest.Answer{IPs: []string{serverIP}, IPv6: "::1"})
+	record := findHostRecord(name.ReplaceHost("host:1"))
+	for _, step := range []struct {
+		answer   dnstest.Answer
+		expected []string
+	}{
+		{dnstest.Answer{IPs: []string{serverIP}, IPv6: "::1"}, []string{serverIP, "::1"}},
+		{dnstest.Answer{IPv6: "::1"}, []string{serverIP, "::1"}},
+		{dnstest.Answer{IPv6: "::1", IsNotFound: true}, []string{"::1"}},
+	} {
+		name.SetAnswer(step.answer)
+		<-record.joinLookup().ended
+		require.ElementsMatch(t, step.expected, record.getLastIPs())
+	}
+}
+
 func TestUnknownNameFailsWithTheResolversError(t *testing.T) {
 	_, address, config := startNamedServer(t, dnstest.Answer{IsNotFound: true})
 	failure, isLookupError := errors.AsType[*net.DNSError](openAddress(address, config, testTimeout, nil))

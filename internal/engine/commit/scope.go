@@ -107,7 +107,11 @@ func (s *Scope) RaiseFloor(minimums []scope.Rule) string {
 		rules = append(rules, floor.Rule.Text)
 	}
 	timeout := min(s.GetAbortTimeout(), scope.MaxDuration)
-	return fmt.Sprintf("%s ABORT ON (timeout=%dms)", strings.Join(rules, " AND "), max(timeout.Milliseconds(), 1))
+	rule, clause := strings.Join(rules, " AND "), fmt.Sprintf(" ABORT ON (timeout=%dms)", max(timeout.Milliseconds(), 1))
+	if len(rule)+len(clause) > scope.MaxTextBytes {
+		rule = "ALL CLUSTER ON visible" // It implies every rule.
+	}
+	return rule + clause
 }
 
 // GetAbortTimeout returns the sum of the steps' timeouts. s may be nil.

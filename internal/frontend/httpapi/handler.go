@@ -16,6 +16,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/audit"
+	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/service"
@@ -35,6 +36,8 @@ type Config struct {
 	Fallback http.Handler
 	// AllowedHosts lists the names that the Host header may hold, besides localhost and IP addresses.
 	AllowedHosts []string
+	// TLS may be nil. The names that its present certificate covers are allowed too.
+	TLS *tlsreload.Source
 	// ReviewLogin, if set, gets the result of each request's authentication before its body is read, and returns the
 	// one to use.
 	ReviewLogin func(writer http.ResponseWriter, request *http.Request, user string, err error) error
@@ -109,6 +112,9 @@ func (h *handler) isCrossOrigin(request *http.Request) bool {
 func (h *handler) isAllowedHost(hostHeader string) bool {
 	name := strings.TrimSuffix((&url.URL{Host: hostHeader}).Hostname(), ".")
 	if _, err := netip.ParseAddr(name); err == nil || hostHeader == "" || strings.EqualFold(name, "localhost") {
+		return true
+	}
+	if config := h.config.TLS.GetCredentials().Config; config != nil && config.Certificates[0].Leaf.VerifyHostname(name) == nil {
 		return true
 	}
 	return slices.ContainsFunc(h.config.AllowedHosts, func(allowed string) bool {

@@ -80,6 +80,8 @@ type Health struct {
 	ReachesLeader bool `json:"reaches_leader,omitempty"`
 	// NotReadyReason is empty while /readyz succeeds.
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
+	// IsWithoutRecords says that the node has started without usable control records, and has not joined since.
+	IsWithoutRecords bool `json:"without_records,omitempty"`
 	// DenialVersion, unless 0, is the version of the node's control state, which denies the probe's api.Author.
 	DenialVersion uint64 `json:"denial_version,omitempty"`
 	// Release is the node's, and Routers holds those of the routers that are connected to it.

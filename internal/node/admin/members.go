@@ -83,9 +83,30 @@ func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, e
 	if !node.Confirm || (len(fences) == 0 && !declaration.Awaited) {
 		return declaration, nil
 	}
+	if err := c.checkRemainingVoters(member); err != nil && !declaration.Awaited {
+		return declaration, err
+	}
 	_, err := c.commitCommand(node.Name, metadata.NewLossDeclaration(member, leaderStatus.AwaitedHolders))
 	declaration.Declared = true
 	return declaration, err
+}
+
+// checkRemainingVoters refuses to give up a node that still votes, and without which no majority would. Its next
+// incarnation could then never join.
+func (c *call) checkRemainingVoters(member *metadata.Member) error {
+	state := c.GetState()
+	_, healths := c.describeNodes(state, nil)
+	var voting api.NodeSet
+	for i := range state.Members {
+		if healths[i].Epoch != 0 && !state.Members[i].Learner {
+			voting = voting.With(state.Members[i].ID)
+		}
+	}
+	if !voting.Contains(member.ID) || metadata.ContainsMajority(voting.Without(member.ID), state.GetMembership().GetQuorumMembers()) {
+		return nil
+	}
+	return api.Errorf(api.CodeRefused, "node %s is running, and the majority of the members needs its vote: first start %s",
+		member.Name, state.FormatNodes(state.GetMembership().GetQuorumMembers()&^voting))
 }
 
 func (c *call) switchLeader(node api.NodeChange) (api.Leadership, error) {

@@ -54,8 +54,22 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 			status.Fences[i].Action = "This fence may have lifted since. Ask a node of the majority."
 		}
 	}
+	if leader.Epoch == 0 {
+		status.Warnings = append(status.Warnings, listUnadmitted(state, healths)...)
+	}
 	c.addReleases(&status, state)
 	return status, c.checkContext()
+}
+
+// listUnadmitted explains each member that answers probes, but takes no part in elections.
+func listUnadmitted(state *metadata.State, healths []Health) (warnings []string) {
+	for i, health := range healths {
+		if health.IsWithoutRecords {
+			warnings = append(warnings, fmt.Sprintf("%s runs, but has no vote, because its disk was empty or rejected at its start. "+
+				"If that disk is only unmounted, stop the node, mount the disk, and start the node again.", state.Members[i].Name))
+		}
+	}
+	return warnings
 }
 
 // verifyStreamingReplicas returns a status in which no replica is streaming whose process had exited before the call.

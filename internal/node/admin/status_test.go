@@ -84,3 +84,38 @@ func TestStatusWithoutALeaderNamesTheHalfThatHoldsTheLog(t *testing.T) {
 	state.Grants = append(state.Grants, metadata.Grant{Rule: scope.NewRule("ALL OF HALF THE DATA NODES", half, 2), Eligible: half})
 	require.Regexp(t, "The only current log may be on b1.*b2.* run `quorate recover`", getWarnings())
 }
+
+// probedCluster has no leader, and answers each probe with the member's element of healths.
+type probedCluster struct {
+	*mockCluster
+	healths map[string]admin.Health
+}
+
+func (c probedCluster) ProbeNode(_ context.Context, member *metadata.Member) (admin.Health, error) {
+	return c.healths[member.Name], nil
+}
+
+func TestStatusWithoutALeaderNamesEmptyDisks(t *testing.T) {
+	cluster := newMockCluster(t)
+	cluster.Handler = admin.New(probedCluster{cluster, map[string]admin.Health{"a2": {IsWithoutRecords: true}}})
+	warnings := strings.Join(runOperation[api.ClusterStatus](t, cluster, api.AdminStatus, "{}").Warnings, "\n")
+	require.Contains(t, warnings, "a2 runs, but has no vote, because its disk was empty")
+	require.NotContains(t, warnings, "a1 runs")
+}
+
+func TestDeclarationKeepsAVoteThatTheMajorityNeeds(t *testing.T) {
+	cluster := newMockCluster(t)
+	members := []metadata.Member{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}, {Name: "w1", Role: metadata.RoleWitness}}
+	state, err := metadata.NewState("cluster", members, nil, nil)
+	require.NoError(t, err)
+	awaited := api.NodeSet(0).With(state.FindMember("a2").ID)
+	state.Epoch, state.Fences = 2, []metadata.Fence{{Epoch: 1, Grants: []metadata.Grant{{Rule: scope.NewRule("ANY 1", awaited, 1), Eligible: awaited}}}}
+	healths := map[string]admin.Health{"a1": {Epoch: 2}, "a2": {Epoch: 2}}
+	cluster.state, cluster.Handler = state, admin.New(probedCluster{cluster, healths})
+	const argument = `{"name": "a2", "confirm": true}`
+	_, err = cluster.Handle(t.Context(), "", api.AdminDeclareLost, []byte(argument))
+	require.ErrorContains(t, err, "first start w1")
+	healths["w1"] = admin.Health{Epoch: 2}
+	_, err = cluster.Handle(t.Context(), "", api.AdminDeclareLost, []byte(argument))
+	require.NoError(t, err)
+}

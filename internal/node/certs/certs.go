@@ -38,7 +38,8 @@ const (
 var hostNamePattern = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
 
 // Generate creates in directory the authority and, for each member, NAME.crt and NAME.key. With routerHosts, it creates
-// a pair for routers too. It keeps the pairs that exist, and returns the names of those that it created.
+// a pair for routers too. It keeps the pairs that exist, and returns the names of those that it created. A kept
+// certificate that lacks one of its hosts is an error, after the other pairs have been created.
 func Generate(
 	directory string, members []metadata.Member, validity time.Duration, routerHosts ...string,
 ) (created []string, err error) {
@@ -76,7 +77,7 @@ func Generate(
 	if err == nil && len(routerHosts) > 0 {
 		_, err = g.loadOrCreatePair(RouterName, newRouterTemplate(routerHosts, validity), &authority)
 	}
-	return g.created, err
+	return g.created, errors.Join(append(g.mismatches, err)...)
 }
 
 // GetPaths returns the paths of the certificate and the key called name.
@@ -125,6 +126,8 @@ func addHost(template *x509.Certificate, host string) {
 type generator struct {
 	directory string
 	created   []string
+	// mismatches has an error for each kept certificate that lacks a host.
+	mismatches []error
 }
 
 // loadOrCreatePair creates a self-signed certificate if authority is nil.
@@ -145,7 +148,34 @@ func (g *generator) loadOrCreatePair(
 	if err != nil {
 		return pair, fmt.Errorf("%s does not match its key or the authority: %w", certificatePath, err)
 	}
+	for _, host := range ListHosts(template) {
+		if !slices.Contains(ListHosts(pair.Leaf), host) && pair.Leaf.VerifyHostname(host) != nil {
+			g.mismatches = append(g.mismatches, fmt.Errorf("%s is not valid for %s: delete it and %s, and repeat this command",
+				certificatePath, host, keyPath))
+			break
+		}
+	}
 	return pair, nil
+}
+
+// ListHosts returns the names and addresses of certificate.
+func ListHosts(certificate *x509.Certificate) []string {
+	hosts := slices.Clone(certificate.DNSNames)
+	for _, ip := range certificate.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
+}
+
+// ReadRouterHosts returns the hosts of the routers' certificate in directory, or nil if that has none.
+func ReadRouterHosts(directory string) ([]string, error) {
+	pair, err := textfile.ReadKeyPair(GetPaths(directory, RouterName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return ListHosts(pair.Leaf), nil
 }
 
 func createPair(certificatePath, keyPath string, template *x509.Certificate, authority *tls.Certificate) error {

@@ -55,6 +55,12 @@ func Listen(clientAddress *net.TCPAddr) (*net.UnixListener, error) {
 	return net.ListenUnix("unix", formatAddress(clientAddress))
 }
 
+// AdoptListener makes the kernel name this process as the peer of listener's connections, instead of the one that has
+// passed it on.
+func AdoptListener(listener *net.UnixListener) {
+	_ = syscall.Listen(GetDescriptor(listener), syscall.SOMAXCONN) // A failure affects only the text of messages.
+}
+
 // formatAddress returns an abstract address, which like a TCP port belongs to the network namespace and needs no file.
 func formatAddress(clientAddress *net.TCPAddr) *net.UnixAddr {
 	host := "*"

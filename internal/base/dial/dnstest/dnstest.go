@@ -18,6 +18,8 @@ import (
 type Answer struct {
 	// IPs holds IPv4 addresses.
 	IPs []string
+	// IPv6, if set, answers the queries for IPv6 addresses, whatever those for IPv4 get.
+	IPv6 string
 	// IsNotFound selects the failure NXDOMAIN.
 	IsNotFound bool
 	Delay      time.Duration
@@ -106,6 +108,12 @@ func buildReply(id uint16, question dnsmessage.Question) *dnsmessage.Message {
 		reply.RCode = dnsmessage.RCodeSuccess
 	} else if !answer.IsNotFound {
 		reply.RCode = dnsmessage.RCodeServerFailure
+	}
+	if question.Type == dnsmessage.TypeAAAA && answer.IPv6 != "" {
+		reply.RCode, reply.Answers = dnsmessage.RCodeSuccess, []dnsmessage.Resource{{
+			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class},
+			Body:   &dnsmessage.AAAAResource{AAAA: netip.MustParseAddr(answer.IPv6).As16()},
+		}}
 	}
 	if question.Type == dnsmessage.TypeA {
 		name.replyCount.Add(1)
