@@ -11,7 +11,7 @@ All figures here are single runs on four cores of a shared virtual machine, whos
 
 | Option | Verdict |
 |---|---|
-| One pool from which every consumer reserves | Not built. It needs a reservation on each hot path, and a rule for who gives way |
+| One pool from which every consumer reserves | Not built then: it needs a reservation on each hot path, and a rule for who gives way. Large work [has one now](memory-reservation.md) |
 | Only Go's memory limit | It cannot see the mapped tables, and frees nothing that is live |
 | **Fixed shares of one total, and a gauge of the real use behind them** | Chosen. The shares cover what grows with the data. The gauge covers request IDs, which must be kept, and my errors in the shares |
 

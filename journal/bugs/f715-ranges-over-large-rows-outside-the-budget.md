@@ -11,4 +11,4 @@ With the permits alone, the pool still held up to 42 MB, so large buffers now ha
 
 Not chosen: fewer workers would also slow the cold reads of small rows. Ending the first attempt at the pointer's size would bound the ranges only for each gateway.
 
-**Test.** `TestRangesLoadLargeRowsOnlyWithAPermit` in `kvstore`. Only the heap profiles cover the second pool.
+**Test.** `TestRangeLoadsNoRowAboveItsLimit` in `kvstore`, since [the memory reservation](../memory-reservation.md) has replaced the permits. Only the heap profiles cover the second pool.
