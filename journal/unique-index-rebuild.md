@@ -15,7 +15,7 @@ Only merged rows can disagree with the old index. With W1 omitted and W2 merged:
 | Changes a row's value from A to B | Changes it to C | Still has A, which no row has |
 | Changes it from A to B | Changes another field, and carries the whole row | Lacks B |
 | Changes it from A to B | Gives A to a second row, which a third write deletes | Lacks A, which the first row still has |
-| Changes it from A to B | Gives A to a second row | Two rows have A. No index can be right, and the build fails with both keys |
+| Changes it from A to B | Gives A to a second row | Two rows have A. No index can be right, and the build fails with both keys. [It still constrains writes](bugs/f935-failed-rebuild-constrains-nothing.md) |
 
 ## Options
 

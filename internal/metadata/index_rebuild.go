@@ -40,7 +40,7 @@ func (s *State) rebuildIndexes(earlierTables []api.TableID) {
 // replaceIndex takes a copy of an index's table.
 func (s *State) replaceIndex(table *Table, becomesPredecessor bool) {
 	replacement := *table.Index
-	replacement.IsRebuilt = true
+	replacement.IsRebuilt, replacement.Failure = true, ""
 	s.GetTable(table.ID).Index = nil
 	if becomesPredecessor {
 		replacement.Predecessors = append(slices.Clip(replacement.Predecessors), table.ID)

@@ -23,6 +23,9 @@ type Index struct {
 	// Predecessors lists the earlier tables of a rebuilt unique index, the oldest first. They have no Index. Together with the
 	// index's own table they have every value in use, if the first says that it is ready.
 	Predecessors []api.TableID `json:",omitempty"`
+	// Failure is why the rebuild of a unique index has stopped. The index keeps its tables and constrains writes as during that
+	// build, which continues once it is created again. It needs api.ClusterVersion6.
+	Failure string `json:",omitempty"`
 }
 
 // FailedIndex is an index whose build has failed. It has no table, and constrains no write.
@@ -37,7 +40,7 @@ type IndexCommand struct {
 	Index Index
 }
 
-// FailIndex replaces the index whose table has ID with a FailedIndex.
+// FailIndex replaces the index whose table has ID with a FailedIndex, or sets its Index.Failure.
 type FailIndex struct {
 	ID    api.TableID
 	Cause string
@@ -86,6 +89,9 @@ func (s *State) createIndex(command *IndexCommand) error {
 		return fmt.Errorf("an index needs cluster version %d: run 'quorate upgrade finalize' first", api.ClusterVersion5)
 	case parent == nil:
 		return NewUnknownError("table", command.Table)
+	case s.FindIndex(parent.ID, index.Name).isFailedRebuildOf(&index):
+		s.FindIndex(parent.ID, index.Name).setIndexFailure("")
+		return nil
 	case len(s.ListIndexes(parent.ID)) >= api.MaxTableIndexes:
 		return fmt.Errorf("cannot create index %.80q: the limit is %d indexes for each table", index.Name, api.MaxTableIndexes)
 	case len(s.Tables) >= maxTableCount:
@@ -97,6 +103,17 @@ func (s *State) createIndex(command *IndexCommand) error {
 	index.Parent, index.Predecessors = parent.ID, nil
 	s.addIndexTable(&index)
 	return validateName("index", index.Name)
+}
+
+// isFailedRebuildOf reports whether t, which may be nil, holds an index with a Failure and the fields of definition.
+func (t *Table) isFailedRebuildOf(definition *Index) bool {
+	return t != nil && t.Index.Failure != "" && definition.IsUnique && slices.Equal(t.Index.Fields, definition.Fields)
+}
+
+// setIndexFailure copies t.Index, which published states share.
+func (t *Table) setIndexFailure(cause string) {
+	t.Index = new(*t.Index)
+	t.Index.Failure = cause
 }
 
 func (s *State) addIndexTable(index *Index) {
@@ -139,14 +156,18 @@ func (s *State) dropIndex(command *IndexCommand) error {
 // failIndex keeps the last api.MaxTableIndexes failures of a table.
 func (s *State) failIndex(command *FailIndex) error {
 	table := s.GetTable(command.ID)
-	if table == nil || table.Index == nil {
+	if table == nil || table.Index == nil || table.Index.Failure != "" {
 		return errIgnored
+	}
+	s.CatalogChangeCount++
+	if table.Index.IsRebuilt && table.Index.IsUnique && s.GetClusterVersion() >= api.ClusterVersion6 {
+		table.setIndexFailure(command.Cause)
+		return nil
 	}
 	parent := s.GetTable(table.Index.Parent)
 	earlier := parent.FailedIndexes[max(len(parent.FailedIndexes)+1-api.MaxTableIndexes, 0):]
 	parent.FailedIndexes = append(slices.Clip(earlier), FailedIndex{*table.Index, command.Cause})
 	parent.FailedIndexes[len(earlier)].Predecessors = nil
 	s.RemoveTable(command.ID)
-	s.CatalogChangeCount++
 	return nil
 }

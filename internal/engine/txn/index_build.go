@@ -129,10 +129,16 @@ func (b *IndexBuilder) Advance(now host.Time) (deadline host.Time) {
 // Close releases the memory of the current build, at the end of the epoch.
 func (b *IndexBuilder) Close() { b.startBuild(nil) }
 
-// selectBuild keeps the current build while its index exists. Fences begin with an epoch, so none interrupts a build.
+// canBuild reports whether the index whose table has id exists, and awaits no operator after a failure.
+func (c *catalog) canBuild(id api.TableID) bool {
+	t := c.byID[id]
+	return t != nil && t.Index.Failure == ""
+}
+
+// selectBuild keeps the current build while canBuild holds. Fences begin with an epoch, so none interrupts a build.
 func (b *IndexBuilder) selectBuild() {
 	b.catalog = b.sequencer.catalog
-	if b.current != nil && b.catalog.byID[b.current.definition.Table] != nil {
+	if b.current != nil && b.catalog.canBuild(b.current.definition.Table) {
 		return
 	}
 	b.startBuild(b.findUnfinished())
@@ -142,7 +148,7 @@ func (b *IndexBuilder) findUnfinished() *index.Definition {
 	for i := range b.catalog.state.Tables {
 		if t := b.catalog.byID[b.catalog.state.Tables[i].ID]; t.indexes != nil && t.fenceError == nil {
 			for _, definition := range t.indexes.Definitions {
-				if !b.isReady[definition.Table] {
+				if !b.isReady[definition.Table] && b.catalog.canBuild(definition.Table) {
 					return definition
 				}
 			}
@@ -187,7 +193,7 @@ func (s *suspendedSet) hasWrite(definition *index.Definition, lastIndex uint64) 
 	return false
 }
 
-// finishBuild waits for the outcome of the last batch. A failed build remains until the control state lacks its index, and
+// finishBuild waits for the outcome of the last batch. A failed build remains until the control state has its failure, and
 // another until it lacks the index's predecessors.
 func (b *IndexBuilder) finishBuild(now host.Time, build *indexBuild) (deadline host.Time) {
 	switch {

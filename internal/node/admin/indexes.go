@@ -83,6 +83,11 @@ func describeIndex(parentName string, definition *metadata.Index) api.IndexDefin
 // describeBuild says ready only once the leader serves queries, which follows the commit of the build's last write.
 func (c *call) describeBuild(parentName string, table *metadata.Table) (api.IndexStatus, error) {
 	status := api.IndexStatus{IndexDefinition: describeIndex(parentName, table.Index), State: api.IndexBuilding}
+	if cause := table.Index.Failure; cause != "" {
+		status.State = api.IndexFailed
+		status.Error = cause + "; the index still refuses duplicates: correct that row, and create the index again without dropping it"
+		return status, nil
+	}
 	response, err := c.Execute(c.ctx, &api.Request{Kind: api.KindGet, Table: []byte(table.Name), Key: index.ProgressKey})
 	if failure, isReply := errors.AsType[*api.Error](err); isReply && failure.Code == api.CodeErr {
 		return status, nil // The leader already knows that the build has failed, or that the index is dropped.

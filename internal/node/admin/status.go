@@ -340,6 +340,12 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 		warnings = append(warnings, fmt.Sprintf("The %s of %s is not complete: the other members may still need "+
 			"its vote.", change, state.Departing))
 	}
+	for _, table := range state.Tables {
+		if table.Index != nil && table.Index.Failure != "" {
+			warnings = append(warnings, fmt.Sprintf("The rebuild of a unique index of %s has failed after a possible loss, so "+
+				"its queries are refused; 'quorate index list' names the row to correct.", state.GetTable(table.Index.Parent).Name))
+		}
+	}
 	for _, loss := range state.Losses {
 		if !loss.NeedsWarning() {
 			continue

@@ -194,27 +194,13 @@ func TestRebuiltUniqueIndexAcceptsOnlyValuesThatNoRowHas(t *testing.T) {
 	s.createIndex("events", "reference")
 	s.queryKeys("events", "reference")
 	s.commitWrite("all", newReferencePut("events", "changed", 1), newReferencePut("events", "kept", 2))
-	s.confineLog("a1,b1")
-	s.commitWrite("async", newPut("events", "grant", "{}"))
-	restored := s.findNode("b1")
-	restored.setStalled(true, host.QueueControl)
-	s.runFor(5 * time.Millisecond)
-	image := s.takeImage(restored)
-	s.startCall("a1", newWrite(longAllScope, newPut("bookings", "waiting", "1"))) // It keeps the commit index below the fork.
-	s.runFor(5 * time.Millisecond)
-	s.startCall("a1", newWrite("ALL CLUSTER DEGRADE ON (timeout=30s) TO MAJORITY CLUSTER", // It commits, but is never acknowledged.
-		newReferencePut("events", "changed", 3), newReferencePut("events", "kept", 4)))
-	s.runFor(5 * time.Millisecond)
-	s.commitWrite("async", newPut("events", "changed", `{"reference":3,"serial":1}`), newReferencePut("events", "deleted", 2))
-	s.commitWrite("async", api.Operation{Kind: api.OpDelete, Table: []byte("events"), Key: []byte("deleted")})
-	s.runFor(5 * time.Millisecond)
-	s.killNodes("a1")
-	restored.rollBackDisk(image)
-	restored.setStalled(false, host.QueueControl)
-	s.network.removeAllFaults()
-	s.findNode("a1").unmountDisk()
-	s.startNodes("a1,b1")
-	s.waitForLeader(2)
+	s.orphanMajorityWrites(func() {
+		s.startCall("a1", newWrite("ALL CLUSTER DEGRADE ON (timeout=30s) TO MAJORITY CLUSTER", // It commits, but is never acknowledged.
+			newReferencePut("events", "changed", 3), newReferencePut("events", "kept", 4)))
+		s.runFor(5 * time.Millisecond)
+		s.commitWrite("async", newPut("events", "changed", `{"reference":3,"serial":1}`), newReferencePut("events", "deleted", 2))
+		s.commitWrite("async", api.Operation{Kind: api.OpDelete, Table: []byte("events"), Key: []byte("deleted")})
+	})
 	getIndex := func() *metadata.Index { return s.state.FindIndex(s.state.FindTable("events").ID, "reference").Index }
 	predecessors := getIndex().Predecessors
 	require.Len(t, predecessors, 1)

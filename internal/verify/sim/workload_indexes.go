@@ -155,7 +155,7 @@ func (s *simulation) requireIndexes(version int) (queries []api.Request) {
 	s.requireProgress("build every index", func() bool {
 		queries = nil
 		for _, table := range s.state.Tables {
-			if table.Index == nil {
+			if table.Index == nil || table.Index.Failure != "" {
 				continue
 			}
 			queries = append(queries, newFullQuery(s.state.GetTable(table.Index.Parent).Name, table.Index.Name))
