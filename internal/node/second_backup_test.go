@@ -66,6 +66,8 @@ func TestOnlyAConsumerThatHasEveryChangeContinuesInANewCluster(t *testing.T) {
 			last := n.requireSuccess("PUT", "quotes", "other", "v").GetField("position").GetText()
 			n.requireSuccess("CHANGES", last, "CONSUMER", "audit")
 			for range 2 {
+				stopNodes(n) // The store forgets where each table was last written.
+				startUntilReady(n)
 				n = replaceCluster(n)
 				startUntilReady(n)
 			}

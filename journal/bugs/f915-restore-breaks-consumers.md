@@ -15,7 +15,8 @@ its table's index to the restored position, whether it is named or not. For a cu
 | Put the log since the oldest cursor into the backup | It would hold deleted rows, which no later backup may |
 | Derive the indexes from the rows' versions | A delete leaves no row |
 
-**What remains.** A store does not know of the writes before its node's start. So a consumer also needs the old archive if it has saved no cursor since the start of the node that served the backup, or if 0.5.0 took the backup.
+**What remains.** A store does not know of the writes before its node's start, so a backup reads up to 64 MiB of the log before that, in windows that double. A caught-up consumer whose saved cursor is older than those
+needs the old archive, and so does any if 0.5.0 took the backup. Storing the indexes in the store would end the first case, but changes its format.
 A consumer that is behind and has no archive must reload, because its changes are gone.
 
-**Tests.** `TestOnlyAConsumerThatHasEveryChangeContinuesInANewCluster` and `TestRestoredClusterServesChangesFromTheArchiveOfTheOldOne` in `internal/node`.
+**Tests.** `TestOnlyAConsumerThatHasEveryChangeContinuesInANewCluster` and `TestRestoredClusterServesChangesFromTheArchiveOfTheOldOne` in `internal/node`, and `TestLogSummaryNeverPrecedesAWriteAndIsExactWithTheWholeLog` in `internal/node/backup`.

@@ -145,6 +145,7 @@ func (s *Source) OpenSnapshot(request BeginRequest, getState func() (*metadata.S
 	open.description.LogTime = time.UnixMilli(s.Store.GetAppliedMillis()).UTC()
 	open.description.State, err = getState()
 	if err == nil {
+		open.description.Log = summarizeLog(s.Archive.Log, s.Store, open.description.State, snapshot.Position, maxSummaryBytes)
 		err = open.describeContents(s.Store)
 	}
 	if err == nil {
@@ -159,8 +160,6 @@ func (s *Source) OpenSnapshot(request BeginRequest, getState func() (*metadata.S
 func (o *openSnapshot) describeContents(data *kvstore.Store) (err error) {
 	id := rand.Uint64N(1 << 53) // It is exact in any JSON decoder.
 	o.description.Checkpoint = storage.Manifest{ID: id, Applied: o.snapshot.Position}
-	state := o.description.State
-	o.description.Log = state.InheritedLog.Extend(state, o.snapshot.Position, data.GetLastWriteIndex)
 	if o.description.Suspended, err = describeSuspended(o.snapshot); err != nil {
 		return err
 	}
