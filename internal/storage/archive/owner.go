@@ -106,7 +106,8 @@ func (a *Archive) CheckHistory(ctx context.Context, last api.Position, history m
 		}
 		return err
 	}
-	archived, isShared := segment.GetLast(), true
+	var isShared bool
+	archived := segment.GetLast()
 	if archived.Index < last.Index {
 		isShared = len(history) == 0 || history.Contains(archived)
 	} else {
