@@ -18,7 +18,8 @@ func (c *call) acknowledgeLosses(argument api.EpochArgument) (api.CatalogChange,
 	if argument.DeleteWrites {
 		if later := findDependentLoss(c.GetState(), argument.Epoch); later != 0 {
 			return api.CatalogChange{}, fmt.Errorf("the resubmission of epoch %d needs the list of epoch %d, to tell its "+
-				"writes from newer ones: acknowledge epoch %d first", later, argument.Epoch, later)
+				"writes from newer ones: acknowledge epoch %d first, with --delete-writes if its loss is only possible",
+				later, argument.Epoch, later)
 		}
 		command = metadata.Command{DeleteLostWrites: argument.Epoch}
 	}
