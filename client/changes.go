@@ -66,8 +66,9 @@ type ChangesPage struct {
 	Partition Partition
 }
 
-// GetChanges reads one page of the change feed. If the current node's log starts after query.After, it asks every data
-// node of the cluster, also those that are not in Options.Addresses.
+// GetChanges reads one page of the change feed. Far behind the end of the log, a page may be short or empty although later
+// changes exist, and its Next then follows query.After. If the current node's log starts after query.After, it asks every
+// data node of the cluster, also those that are not in Options.Addresses.
 func (c *Client) GetChanges(ctx context.Context, query ChangesQuery) (ChangesPage, error) {
 	deadline := time.Now().Add(query.Block)
 	if query.isRelative() && query.Block > 0 {

@@ -27,14 +27,15 @@ func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (res
 		return members
 	}
 	var reply resp.Value
-	failure, err := search.FetchPage(ctx, &c.fallbackAddress, func(ctx context.Context, address string) (err error) {
-		reply, err = c.runOnAddress(ctx, address, newChangesCommand(query))
-		return err
+	var fetchErr error
+	failure, _ := search.FetchPage(ctx, &c.fallbackAddress, func(ctx context.Context, address string) error {
+		reply, fetchErr = c.runOnAddress(ctx, address, newChangesCommand(query))
+		return unwrapReply(fetchErr)
 	})
 	if failure != nil {
 		return resp.Value{}, parseErrorReply(failure.FormatReply())
 	}
-	return reply, err
+	return reply, fetchErr
 }
 
 // runOnAddress makes one attempt, on a connection whose failure does not move the pool.

@@ -72,7 +72,7 @@ func printChanges(ctx context.Context, s *session, query client.ChangesQuery) er
 	if query.Limit == 0 {
 		return printAllChanges(ctx, s, query)
 	}
-	page, err := s.GetChanges(ctx, query)
+	page, err := readFirstChanges(ctx, s, query)
 	err = printWith(s.PrintChanges)(page, err)
 	if err != nil {
 		return err
@@ -81,6 +81,20 @@ func printChanges(ctx context.Context, s *session, query client.ChangesQuery) er
 		s.PrintChangesCursor(page)
 	}
 	return saveCursor(ctx, s, query, page.Next)
+}
+
+// readFirstChanges passes over the empty pages that precede the leader's present position.
+func readFirstChanges(ctx context.Context, s *session, query client.ChangesQuery) (client.ChangesPage, error) {
+	page, err := s.GetChanges(ctx, query)
+	if err != nil || len(page.Changes) > 0 {
+		return page, err
+	}
+	end, err := s.GetPosition(ctx)
+	for query.Block = 0; err == nil && len(page.Changes) == 0 && page.Next != query.After && page.Next.Less(end); {
+		query.After = page.Next
+		page, err = s.GetChanges(ctx, query)
+	}
+	return page, err
 }
 
 // saveCursor acknowledges the last page of a named consumer. Each earlier one was acknowledged by the next request.

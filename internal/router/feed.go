@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
@@ -19,18 +20,21 @@ import (
 
 const (
 	fetchSlotCount, userFetchSlotCount = 256, 32
-	// A consumer that is far behind holds its slot for much longer, so it has slots and turns of its own.
+	// A consumer that is far behind holds its slot for much longer, so it has slots and turns of its own. There are as
+	// many slots again for named consumers that resume without a position: any of them may be far behind, or at the end.
 	backlogSlotCount, userBacklogSlotCount = 128, 16
 	// discardSlotCount bounds the large pages that are being read for a watch or a search.
 	discardSlotCount, userDiscardSlotCount = 4, 2
+	// changesReplyTimeout is how long a node may be silent beyond BLOCK. It exceeds the node's wait for a leader.
+	changesReplyTimeout = 5 * time.Second
 )
 
 // feed reads the change feed from the nodes.
 type feed struct {
-	router                                 *Router
-	fetchQueue, backlogQueue, discardQueue *fairshare.UserQueue
-	watches                                watchSet
-	acknowledgements                       acknowledgementSet
+	router                                              *Router
+	fetchQueue, backlogQueue, resumeQueue, discardQueue *fairshare.UserQueue
+	watches                                             watchSet
+	acknowledgements                                    acknowledgementSet
 	// fallbackAddress is the result of the last search, or nil.
 	fallbackAddress atomic.Pointer[string]
 }
@@ -39,6 +43,7 @@ func newFeed(r *Router) *feed {
 	return &feed{
 		router: r, fetchQueue: fairshare.NewUserQueue(fetchSlotCount, userFetchSlotCount),
 		backlogQueue: fairshare.NewUserQueue(backlogSlotCount, userBacklogSlotCount),
+		resumeQueue:  fairshare.NewUserQueue(backlogSlotCount, userBacklogSlotCount),
 		discardQueue: fairshare.NewUserQueue(discardSlotCount, userDiscardSlotCount),
 		watches:      watchSet{bufferBudget: fairshare.Budget{Limit: watchBufferBytes, HeadroomDivisor: headroomDivisor}},
 	}
@@ -74,7 +79,9 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	for ; ; joined = nil {
 		if joined == nil {
 			page, err := f.fetchInSlot(ctx, l, request)
-			if err == nil {
+			// A page that is not full may still end far behind, and a watch there would delay its group.
+			isAtEnd := err == nil && !f.router.pool.isBacklog(page.Next)
+			if isAtEnd {
 				f.watches.recordEndCursor(key, &request, &page)
 			}
 			// Only a node can resolve $ and a name to a cursor.
@@ -85,11 +92,13 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 			fairshare.GetTurn(ctx).Release()
 			if err == nil {
 				request.After, request.StartsNow, request.Consumer = page.Next, false, ""
+			}
+			if isAtEnd {
 				joined = f.joinWatch(key, request.After, true)
 			}
 		}
 		if joined == nil {
-			sleep.For(blockContext, retryInterval) // The node has yet to apply the cursor, or the start of the watch.
+			sleep.For(blockContext, retryInterval) // The cursor is far behind, or the node has yet to apply it or the watch's start.
 			continue
 		}
 		page, err := f.watches.waitForPage(blockContext, joined, request)
@@ -100,12 +109,21 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	}
 }
 
+func (f *feed) chooseQueue(request *api.ChangesRequest) *fairshare.UserQueue {
+	switch {
+	case request.Consumer != "" && request.After == api.Position{}:
+		return f.resumeQueue
+	case !request.StartsNow && f.router.pool.isBacklog(request.After):
+		return f.backlogQueue
+	default:
+		return f.fetchQueue
+	}
+}
+
 // fetchInSlot ignores request.Block.
 func (f *feed) fetchInSlot(ctx context.Context, l *login, request api.ChangesRequest) (api.ChangesPage, error) {
-	queue, turn := f.fetchQueue, fairshare.GetTurn(ctx)
-	if turn.IsBacklog = f.router.pool.isBacklog(&request); turn.IsBacklog {
-		queue = f.backlogQueue
-	}
+	queue := f.chooseQueue(&request)
+	fairshare.GetTurn(ctx).IsBacklog = queue != f.fetchQueue
 	release, err := l.acquireRelaySlot(ctx, queue)
 	if err != nil {
 		return api.ChangesPage{}, err
@@ -186,5 +204,8 @@ func newChangesCommand(request *api.ChangesRequest) *relayedCommand {
 			arguments = append(arguments, request.Acknowledged[offset].String())
 		}
 	}
-	return &relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true, page: new(api.ChangesPage)}
+	return &relayedCommand{
+		text: resp.AppendCommand(nil, arguments...), isRepeatable: true, page: new(api.ChangesPage),
+		replyTimeout: request.Block + changesReplyTimeout,
+	}
 }

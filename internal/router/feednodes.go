@@ -62,11 +62,10 @@ func (m backlogMark) advance(appliedIndex uint64, now time.Time) backlogMark {
 	return m
 }
 
-// isBacklog reports whether request is known to start far behind the end of the log.
-func (p *pool) isBacklog(request *api.ChangesRequest) bool {
-	isStartKnown := !request.StartsNow && (request.Consumer == "" || request.After != api.Position{})
+// isBacklog reports whether position is far behind the end of the log.
+func (p *pool) isBacklog(position api.Position) bool {
 	active := p.getActiveNode()
-	return isStartKnown && active != nil && request.After.Index < active.status.Load().backlog.endIndex
+	return active != nil && position.Index < active.status.Load().backlog.endIndex
 }
 
 // isInUse reports whether the pool sends new commands to address.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
 func newFeedNode(t *testing.T, name string) *nodeConnection {
@@ -58,10 +59,17 @@ func TestOnlyACursorFromSecondsAgoIsBacklog(t *testing.T) {
 		status := active.status.Load()
 		status.backlog = status.backlog.advance(uint64(100*second), startTime.Add(time.Duration(second)*time.Second))
 	}
-	for request, expected := range map[api.ChangesRequest]bool{
-		{After: api.Position{Epoch: 1, Index: 2500}}: false, {After: api.Position{Epoch: 1, Index: 2100}, Consumer: "mail"}: true,
-		{}: true, {Consumer: "mail"}: false, {StartsNow: true}: false,
+	f := newFeed(&Router{pool: newFeedPool(active)})
+	for request, expected := range map[api.ChangesRequest]*fairshare.UserQueue{
+		{After: api.Position{Epoch: 1, Index: 2500}}:                   f.fetchQueue,
+		{After: api.Position{Epoch: 1, Index: 2500}, Consumer: "mail"}: f.fetchQueue,
+		{StartsNow: true}: f.fetchQueue,
+		{After: api.Position{Epoch: 1, Index: 2100}, Consumer: "mail"}: f.backlogQueue,
+		{}: f.backlogQueue,
+		// The saved cursor may be far behind (F971).
+		{Consumer: "mail"}:                  f.resumeQueue,
+		{Consumer: "mail", StartsNow: true}: f.resumeQueue,
 	} {
-		assert.Equal(t, expected, newFeedPool(active).isBacklog(&request), "%+v", request)
+		assert.Same(t, expected, f.chooseQueue(&request), "%+v", request)
 	}
 }

@@ -1,10 +1,12 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -25,8 +27,8 @@ const (
 	relayIdleTimeout = 5 * time.Second
 	relayBufferBytes = 8 << 10
 	relayStepBytes   = 64 << 10
-	// pinnedTimeout bounds a command for a node that the pool may not be watching.
-	pinnedTimeout = time.Minute
+	// defaultReplyTimeout is twice what the Go client allows a node for an administrative change.
+	defaultReplyTimeout = time.Minute
 	// A user gets as many slots of each kind as a node has for ADMIN.
 	relaySlotCount, userRelaySlotCount = 64, 8
 	relayQueueTimeout                  = 10 * time.Second
@@ -71,6 +73,16 @@ type relayedCommand struct {
 	nodeAddress string
 	// page, unless nil, gets a successful reply to CHANGES, and the returned value is then null.
 	page *api.ChangesPage
+	// replyTimeout is how long the connection may be silent, or 0 for defaultReplyTimeout. The pool's probes use another
+	// connection, so they do not notice the loss of this one.
+	replyTimeout time.Duration
+	// timeoutCount counts the attempts that have ended at their timeout.
+	timeoutCount int
+}
+
+// getReplyTimeout allows more time after a timeout, whose cause may have been a busy node.
+func (c *relayedCommand) getReplyTimeout() time.Duration {
+	return cmp.Or(c.replyTimeout, defaultReplyTimeout) << c.timeoutCount
 }
 
 func (c *relayedCommand) readReply(reader *resp.Reader) (resp.Value, error) {
@@ -127,8 +139,6 @@ func reachesLeader(node *nodeConnection) bool {
 // relayCommand repeats command while another attempt is safe and may succeed. A large reply takes ctx's fairshare.Turn.
 func (l *login) relayCommand(ctx context.Context, command *relayedCommand) (resp.Value, error) {
 	if command.nodeAddress != "" {
-		ctx, cancel := context.WithTimeout(ctx, pinnedTimeout)
-		defer cancel()
 		value, _, err := l.relayOnce(ctx, command.nodeAddress, command)
 		return value, describeRelayError(err)
 	}
@@ -146,7 +156,7 @@ func (l *login) relayCommand(ctx context.Context, command *relayedCommand) (resp
 			failedAt = time.Now()
 		}
 		mayRepeat := isTransient(err) && (command.isRepeatable || !wasSent) && time.Since(failedAt) < requestTimeout
-		if !mayRepeat || cursor.IsBehind(err) || !sleep.For(ctx, retryInterval) {
+		if !mayRepeat || command.timeoutCount > 1 || cursor.IsBehind(err) || !sleep.For(ctx, retryInterval) {
 			return value, describeRelayError(err)
 		}
 	}
@@ -205,14 +215,21 @@ func (l *login) relayToActiveNode(
 func (l *login) relayOnce(
 	ctx context.Context, address string, command *relayedCommand,
 ) (value resp.Value, wasSent bool, err error) {
-	connection, err := l.acquireConnection(ctx, address, command.isRepeatable)
+	connection, err := l.acquireConnection(ctx, address, command.isRepeatable && command.timeoutCount == 0)
 	if err != nil {
 		return value, false, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	_, err = connection.Write(command.text)
+	timeout := command.getReplyTimeout()
+	if err = connection.SetWriteDeadline(time.Now().Add(timeout)); err == nil {
+		_, err = connection.Write(command.text)
+	}
 	if err == nil {
-		value, err = command.readReply(resp.NewReader(&turnReader{ctx: ctx, source: connection}, relayBufferBytes))
+		value, err = command.readReply(resp.NewReader(&turnReader{ctx: ctx, source: connection, timeout: timeout}, relayBufferBytes))
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		command.timeoutCount++
+		err = fmt.Errorf("the connection to %s has been silent for %v", address, timeout)
 	}
 	if stop() && err == nil {
 		l.addIdleConnection(connection)
@@ -248,8 +265,10 @@ func (l *login) acquireConnection(ctx context.Context, address string, mayReuse 
 
 // turnReader leaves the rest of a large reply in its socket until it has ctx's fairshare.Turn.
 type turnReader struct {
-	ctx       context.Context
-	source    io.Reader
+	ctx    context.Context
+	source net.Conn
+	// timeout bounds each read of source.
+	timeout   time.Duration
 	byteCount int
 }
 
@@ -260,6 +279,9 @@ func (r *turnReader) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		maxBytes = relayStepBytes
+	}
+	if err := r.source.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
+		return 0, err
 	}
 	count, err := r.source.Read(buffer[:min(len(buffer), maxBytes)])
 	if r.byteCount > 0 {

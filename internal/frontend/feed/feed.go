@@ -27,6 +27,8 @@ const (
 	pollInterval    = 10 * time.Millisecond
 	// applyTimeout bounds the wait for the node to apply writes that a client may already know of.
 	applyTimeout = 500 * time.Millisecond
+	// scanTimeout ends a page whose changes are far apart in the log, well before a client's timeout would discard the work.
+	scanTimeout = 500 * time.Millisecond
 )
 
 // Log is the part of storage.Log that the feed reads.
@@ -121,17 +123,23 @@ func (f *Feed) SetCacheBytes(maxBytes int) { f.cache.maxBytes = maxBytes }
 // Call it before ReadChanges.
 func (f *Feed) SetAccessTimeout(timeout time.Duration) { f.accessTimeout = timeout }
 
-// ReadChanges implements nodebackend.Feed. A page is empty only if no applied write follows the cursor.
+// ReadChanges implements nodebackend.Feed. A page that is not full may end before the log does, but its Next then follows
+// the cursor.
 // Pages share their keys and values, so the caller must not modify them. A page takes ctx's fairshare.Turn before it
 // grows beyond api.SmallPageBytes.
 func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
 	page, err := f.readPage(ctx, request)
 	f.pageCount.Add(1)
+	return page, f.reportDiskError(err, page.Next)
+}
+
+// reportDiskError returns err, or the client's error for a diskError after position.
+func (f *Feed) reportDiskError(err error, position api.Position) error {
 	if failure, isDiskError := errors.AsType[diskError](err); isDiskError {
 		f.failureReports.Do(func() { f.cluster.ReportReadFailure(failure.error) })
-		return api.ChangesPage{}, cursor.NewReadError(page.Next)
+		return cursor.NewReadError(position)
 	}
-	return page, err
+	return err
 }
 
 func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
@@ -147,7 +155,17 @@ func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.Ch
 	reader := pageReader{Feed: f, request: request, page: api.ChangesPage{Next: request.After}}
 	reader.turn = fairshare.GetTurn(ctx)
 	table := f.getTables().findTable(request.Table)
-	if err = reader.fillPage(ctx, blockDeadline); err == nil && len(reader.page.Changes) > 0 {
+	if request.After == (api.Position{}) {
+		// A short page must not end among the writes of an earlier table of that name.
+		if reader.page.Next, err = f.skipReplacedTable(ctx, request.After, request.Table); err != nil {
+			return api.ChangesPage{}, err
+		}
+	}
+	err = f.reportDiskError(reader.fillPage(ctx, blockDeadline), reader.page.Next)
+	if cursor.IsTrimmed(err) && reader.page.Next != request.After {
+		err = nil // The next command gets the error. Other nodes may have its cursor, but not this page's start.
+	}
+	if err == nil && len(reader.page.Changes) > 0 {
 		err = f.checkLagDuration(ctx)
 	}
 	if err == nil {
@@ -161,7 +179,7 @@ func (r *pageReader) fillPage(ctx context.Context, blockDeadline time.Time) (err
 		return err
 	}
 	request := &r.request
-	if len(r.page.Changes) > 0 || request.Block < applyTimeout {
+	if !r.hasTimedOut && (len(r.page.Changes) > 0 || request.Block < applyTimeout) {
 		err = r.readLatestWrites(ctx)
 	}
 	if err == nil && len(r.page.Changes) == 0 && request.Block > 0 {
@@ -213,7 +231,9 @@ func (r *pageReader) waitForChanges(ctx context.Context, deadline time.Time) (er
 	blockContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for isLast := false; !isLast && err == nil && len(r.page.Changes) == 0; {
-		isLast = blockContext.Err() != nil
+		if isLast = blockContext.Err() != nil; isLast && r.hasTimedOut {
+			break
+		}
 		wait := r.joinWait(waitKey{r.request.Table, r.request.GetPartitions()})
 		err = r.readApplied(ctx)
 		var endedAt api.Position
@@ -234,7 +254,7 @@ func (r *pageReader) waitForChanges(ctx context.Context, deadline time.Time) (er
 		if err == nil && len(r.page.Changes) == 0 && isCovered {
 			r.skipTo(idleThrough)
 		}
-		if err == nil && endedAt.Index > r.page.Next.Index {
+		if err == nil && endedAt.Index > r.page.Next.Index && !r.hasTimedOut {
 			// All who wake together read the same chunks. With the latest frames too, they would queue for the one reader.
 			err = r.readThrough(ctx, endedAt)
 		}

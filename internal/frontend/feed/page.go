@@ -31,8 +31,9 @@ type pageReader struct {
 	latestIndex   uint64
 	latestFoundAt time.Time
 	// isBehind says that the last readApplied had a valid cursor, but could not reach the applied position.
-	isBehind        bool
-	unitsUntilYield int
+	// hasTimedOut says that it has stopped at scanTimeout.
+	isBehind, hasTimedOut bool
+	unitsUntilYield       int
 }
 
 func (r *pageReader) isFull() bool {
@@ -51,7 +52,8 @@ func (r *pageReader) recordWork(unitCount int) {
 
 func (r *pageReader) canGrow() bool { return !r.isFull() && !r.needsTurn }
 
-// readApplied extends the page until it is full or reaches the position that is applied at the call.
+// readApplied extends the page until it is full, reaches the position that is applied at the call, or has taken
+// scanTimeout. It reads at least one chunk.
 func (r *pageReader) readApplied(ctx context.Context) error {
 	return r.readThrough(ctx, r.store.GetApplied())
 }
@@ -60,7 +62,7 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 func (r *pageReader) readThrough(ctx context.Context, applied api.Position) error {
 	tables := r.getTables()
 	state := tables.State
-	r.isBehind = false
+	r.isBehind, r.hasTimedOut = false, false
 	if err := r.checkTableOfCursor(tables); err != nil {
 		return err
 	}
@@ -80,7 +82,13 @@ func (r *pageReader) readThrough(ctx context.Context, applied api.Position) erro
 	if r.namesAllTables(state) {
 		lastWriteIndex = r.store.GetLastWriteIndex(tables.findTableID(r.request.Table))
 	}
+	var deadline time.Time
 	for hasMore := true; hasMore && r.page.Next.Index < min(applied.Index, lastWriteIndex); {
+		if deadline.IsZero() {
+			deadline = time.Now().Add(scanTimeout)
+		} else if r.hasTimedOut = time.Now().After(deadline); r.hasTimedOut {
+			break
+		}
 		loaded, chunkTier, err := r.loadChunks(ctx, r.page.Next.Index+1, !r.selectsOldest())
 		hasMore = loaded != nil
 		for i := 0; hasMore && i < len(loaded) && r.page.Next.Index < applied.Index; i++ {
@@ -103,7 +111,7 @@ func (r *pageReader) readThrough(ctx context.Context, applied api.Position) erro
 				return err
 			}
 			r.needsTurn = false
-			hasMore = true
+			hasMore, deadline = true, time.Time{}
 		}
 	}
 	if len(r.page.Changes) == 0 {

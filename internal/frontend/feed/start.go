@@ -186,7 +186,8 @@ func (f *Feed) findFirstPosition(ctx context.Context) (api.Position, error) {
 func (f *Feed) newCursor(ctx context.Context, position api.Position) consumers.Cursor {
 	// A frame has the time 0 if it precedes the cluster's time.
 	result := consumers.Cursor{Position: position, UnixMillis: cmp.Or(f.store.GetAppliedMillis(), time.Now().UnixMilli())}
-	for index := position.Index; index < f.store.GetApplied().Index; {
+	deadline := time.Now().Add(scanTimeout)
+	for index := position.Index; index < f.store.GetApplied().Index && time.Now().Before(deadline); {
 		loaded, _, _ := f.loadChunks(ctx, index+1, position.Index > 0) // The page's own read reports any error.
 		if loaded == nil {
 			break

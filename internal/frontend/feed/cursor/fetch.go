@@ -16,7 +16,7 @@ const probeInterval = 250 * time.Millisecond
 
 // FetchPage calls fetch, one call at a time, with the address of a node that can serve the cursor. It starts with
 // lastAddress, which holds nil or the result of the last search. If no node is found, it returns the failure of
-// FindNode. Otherwise err is the result of the last call of fetch.
+// FindNode. Otherwise err is the result of the last call of fetch. As for Probe, a reply's error is an *api.Error.
 func (s Search) FetchPage(
 	ctx context.Context, lastAddress *atomic.Pointer[string], fetch func(ctx context.Context, address string) error,
 ) (failure *api.Error, err error) {
@@ -49,14 +49,30 @@ func (s Search) FetchPage(
 			silentAddresses = append(silentAddresses, *address)
 			address = &replacement
 			lastAddress.Store(address)
-		case failure != nil || isFromSearch:
+		case failure != nil || (isFromSearch && !IsTrimmed(err)):
 			lastAddress.CompareAndSwap(address, nil)
 			return failure, err
 		default:
+			if IsTrimmed(err) {
+				s = s.excludeNode(*address, err)
+			}
 			lastAddress.CompareAndSwap(address, nil)
 			address = nil
 		}
 	}
+}
+
+// excludeNode returns a Search whose probe of failedAddress fails with err. A node may answer a probe, and yet lack the rest
+// of the page: it trims its log meanwhile, or it runs release 0.5.0, and its archive ends before its log starts.
+func (s Search) excludeNode(failedAddress string, err error) Search {
+	probe := s.Probe
+	s.Probe = func(ctx context.Context, address string) error {
+		if address == failedAddress {
+			return err
+		}
+		return probe(ctx, address)
+	}
+	return s
 }
 
 // watchNode returns once the node at address is silent while another, which is not among excluded, serves the cursor.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 )
 
@@ -46,4 +47,27 @@ func TestFetchLeavesOnlyASilentNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Node a answers each probe first, but lacks the rest of the page (F914).
+func TestFetchPassesOverANodeThatServesOnlyTheProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		search := Search{Members: []string{"a", "b"}, Probe: func(ctx context.Context, address string) error {
+			if address == "b" {
+				sleep.For(ctx, time.Millisecond)
+			}
+			return nil
+		}}
+		fetchErrors := map[string]error{"a": NewTrimmedError(api.Position{Epoch: 1, Index: 5}, api.Position{Epoch: 1, Index: 9})}
+		fetch := func(_ context.Context, address string) error { return fetchErrors[address] }
+		var lastAddress atomic.Pointer[string]
+		failure, err := search.FetchPage(t.Context(), &lastAddress, fetch)
+		require.Nil(t, failure)
+		require.NoError(t, err)
+		require.Equal(t, "b", *lastAddress.Load())
+
+		fetchErrors["b"] = fetchErrors["a"]
+		failure, _ = search.FetchPage(t.Context(), &lastAddress, fetch)
+		require.ErrorContains(t, failure, "no longer retained by any node: ")
+	})
 }
