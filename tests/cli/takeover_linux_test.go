@@ -149,6 +149,7 @@ func TestRouterRestartsWithoutClosingAConnection(t *testing.T) {
 	}
 	t.Run("silent successor", func(t *testing.T) { checkSilentSuccessor(t, startRestartableRouter(c, t, false)) })
 	t.Run("stopped relay", func(t *testing.T) { checkStoppedRelay(t, startRestartableRouter(c, t, true)) })
+	t.Run("refusal", func(t *testing.T) { checkRefusalNamesThePresentProcess(t, startRestartableRouter(c, t, false)) })
 	t.Run("open file limit", func(t *testing.T) { checkOpenFileLimit(t, startRestartableRouter(c, t, true)) })
 }
 
@@ -169,6 +170,15 @@ func checkStoppedRelay(t *testing.T, r *restartableRouter) {
 	page, err := blocked.exchange(nil)
 	require.NoError(t, err, "SIGTERM ends BLOCK with an empty page")
 	require.NotEmpty(t, page.GetField("next").GetText())
+}
+
+func checkRefusalNamesThePresentProcess(t *testing.T, r *restartableRouter) {
+	r.restart()
+	// The successor accepts takeovers only once its own is complete.
+	waitUntil(t, func() bool {
+		_, diagnostics, _ := shell{t: t}.tryCommand(append(r.arguments, "--take-over", "--cluster-id", strings.Repeat("A", 26))...)
+		return strings.Contains(diagnostics, fmt.Sprintf("from process %d,", r.pid))
+	})
 }
 
 // checkOpenFileLimit leaves the router too few descriptors to relay its TLS connections.

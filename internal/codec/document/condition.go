@@ -111,6 +111,11 @@ func (i Instant) Matches(comparison api.Comparison, nowMillis int64) bool {
 	return comparison.Accepts(order)
 }
 
+// IsWithin reports whether i is a time in [earliestMillis, latestMillis], so that Matches may differ within that interval.
+func (i Instant) IsWithin(earliestMillis, latestMillis int64) bool {
+	return i.isTime && earliestMillis <= i.unixMillis && i.unixMillis <= latestMillis
+}
+
 // CheckOperation returns why the patch or a field condition of operation is malformed, or nil. A panic is such an error
 // too, because a client that loses its node sends the operation to the next one.
 func CheckOperation(operation *api.Operation) (err error) {

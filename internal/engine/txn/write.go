@@ -75,7 +75,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	if isComplete, err := s.completeEdits(r); !isComplete {
 		return err
 	}
-	if err := r.transaction.FindRejectedPut(); err != nil {
+	if err := cmp.Or(r.transaction.FindRejectedPut(), s.checkNow(r)); err != nil {
 		return err
 	}
 	if !s.hasCapacityForEdits(r) {

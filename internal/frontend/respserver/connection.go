@@ -82,7 +82,7 @@ type connection struct {
 	inputDelay time.Duration
 	// readableAt is the time at which the connection entered a readQueue, or 0 if it is in none.
 	readableAt host.Time
-	// hasHungUp says that the poller has seen an error or the end of input, which no further event will report.
+	// hasHungUp says that the poller has seen an error, an urgent byte or the end of input, which no further event will report.
 	hasHungUp bool
 	// readsBeforePolling is the number of small reads after which the connection enters the poller.
 	readsBeforePolling int

@@ -17,11 +17,12 @@ type pollEvent unix.EpollEvent
 
 func (e pollEvent) getDescriptor() int { return int(e.Fd) }
 
+// isHangUp includes an urgent byte, at which a read ends although the socket has more.
 func (e pollEvent) isHangUp() bool {
-	return e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+	return e.Events&(unix.EPOLLPRI|unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 }
 
-const memberEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+const memberEvents = unix.EPOLLIN | unix.EPOLLPRI | unix.EPOLLRDHUP | unix.EPOLLET
 
 // pollSet is an edge-triggered epoll instance. It reports each input once, so the poller learns the time of its arrival
 // without reading it, and a long backlog does not slow the search for new input.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -121,13 +122,16 @@ func evaluateDocument(operation *api.Operation, value string) (patched string, i
 	return document.encodeText(), true
 }
 
-// meetsCondition knows only the results of drawFieldCondition. Every number is far below the time.
+// meetsCondition knows only the results of drawFieldCondition. Every number is far from the time.
 func (d *modelDocument) meetsCondition(condition *api.FieldCondition) bool {
 	if string(condition.Pointer) == "/s" {
 		return (d.Status == "a") == (condition.Comparison == api.Equal)
 	}
 	bound, _ := strconv.ParseInt(string(condition.Operand), 10, 64)
-	return d.Number != nil && (condition.IsNow || *d.Number > bound)
+	if condition.IsNow {
+		bound = wallOrigin.UnixMilli()
+	}
+	return d.Number != nil && condition.Comparison.Accepts(cmp.Compare(*d.Number, bound))
 }
 
 func formatFieldConditions(operation *api.Operation) (text string) {

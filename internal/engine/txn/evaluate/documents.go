@@ -3,6 +3,7 @@ package evaluate
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/tervola/quorate/internal/api"
@@ -316,6 +317,18 @@ func (e *edit) checkFields(conditions []api.FieldCondition, row document.Value, 
 // describeFalseCondition names no pointer or value, because a conflict is logged and outlives the row.
 func describeFalseCondition(number int) string {
 	return "IF condition " + strconv.Itoa(number) + " of the operation is false"
+}
+
+// ComparesNowWithin reports whether a condition compares NOW with a time in [earliestMillis, latestMillis]. It follows
+// ComputeEdits.
+func (t *Transaction) ComparesNowWithin(earliestMillis, latestMillis int64) bool {
+	isWithin := func(condition timeCondition) bool { return condition.field.IsWithin(earliestMillis, latestMillis) }
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		if edit := t.keys[i].edit; edit != nil && slices.ContainsFunc(edit.timeConditions, isWithin) {
+			return true
+		}
+	}
+	return false
 }
 
 // findConflict returns a conflict that the caller may change, or nil. It adds the edit to work.
