@@ -42,3 +42,15 @@ func TestValueMayBeADocument(t *testing.T) {
 	sendRequest(t, root, putPattern, `{"table": "t", "key": "k", "value": "{not json"}`)
 	assert.Contains(t, sendRequest(t, root, "POST /v1/get", getFields).Body.String(), `"reason":"not_json"`)
 }
+
+// The projection has one level more than any row may have (F1011).
+func TestProjectionOfARowAtTheNestingLimitIsAnObject(t *testing.T) {
+	row := strings.Repeat("[", 128) + strings.Repeat("]", 128)
+	root, _ := startHandler(t, func(request *api.Request) api.Response {
+		response := respservertest.EchoKey(request)
+		response.Value = []byte(row)
+		return response
+	})
+	recorder := sendRequest(t, root, "POST /v1/get", `{"table": "t", "key": "k", "fields": [""]}`)
+	assert.Contains(t, recorder.Body.String(), `"value":{"":`+row+`}`)
+}

@@ -107,7 +107,7 @@ func runGet(e *exchange, message *getRequest) (any, error) {
 	request := api.Request{Kind: api.KindGet, Key: message.Key, Fields: convertFields(message.Fields)}
 	response, err := e.executeRead(&request, message.readOptions)
 	return getReply{
-		Value:     newOptional(convertValue(response.Value, message.AsJSON || message.Fields != nil), response.Found),
+		Value:     newOptional(convertValue(response.Value, message.AsJSON, message.Fields), response.Found),
 		Version:   newOptional(response.Version, response.Found),
 		InDoubt:   response.InDoubt,
 		TTLMillis: computeTTL(&response, response.ExpiresAt),
@@ -126,7 +126,11 @@ func convertFields(pointers []string) (fields [][]byte) {
 }
 
 // convertValue returns what encodes a row's value. With asJSON, a document is embedded, in the form that a put accepts.
-func convertValue(value []byte, asJSON bool) any {
+// With fields, value is their projection, which may be nested more deeply than a document.
+func convertValue(value []byte, asJSON bool, fields []string) any {
+	if fields != nil {
+		return strictjson.Raw(value)
+	}
 	if asJSON {
 		if raw := document.ToRaw(value); raw != nil && strictjson.IsDocument(raw) {
 			return raw
@@ -146,13 +150,13 @@ func runRange(e *exchange, message *rangeRequest) (any, error) {
 		Kind: api.KindRange, Key: message.Start, End: message.End, Limit: limit, Reverse: message.Reverse,
 	}
 	response, err := e.executeRead(&request, message.readOptions)
-	return newRangeReply(&response, message.AsJSON), err
+	return newRangeReply(&response, message.AsJSON, nil), err
 }
 
-func newRangeReply(response *api.Response, asJSON bool) rangeReply {
+func newRangeReply(response *api.Response, asJSON bool, fields []string) rangeReply {
 	rows := make([]rangeRow, len(response.Rows))
 	for i, row := range response.Rows {
-		rows[i] = rangeRow{row.Key, convertValue(row.Value, asJSON), row.Version, computeTTL(response, row.ExpiresAt)}
+		rows[i] = rangeRow{row.Key, convertValue(row.Value, asJSON, fields), row.Version, computeTTL(response, row.ExpiresAt)}
 	}
 	return rangeReply{rows, getNext(response), response.InDoubt}
 }

@@ -60,7 +60,7 @@ func runQuery(e *exchange, message *queryRequest) (any, error) {
 	}
 	response.Next = index.EncodeCursor(response.Next, &request, e.handler.config.Service.GetState().GetClusterVersion())
 	if !query.IsCount {
-		return newRangeReply(&response, message.AsJSON || message.Fields != nil), nil
+		return newRangeReply(&response, message.AsJSON, message.Fields), nil
 	}
 	sum, err := service.SumRows(query.SumPointer, response.Rows)
 	return countReply{
