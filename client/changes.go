@@ -96,8 +96,11 @@ func (c *Client) GetChanges(ctx context.Context, query ChangesQuery) (ChangesPag
 }
 
 func (c *Client) readPage(ctx context.Context, query ChangesQuery) (ChangesPage, error) {
-	command := newChangesCommand(query)
+	command, retryDeadline := newChangesCommand(query), time.Now().Add(c.options.RetryTimeout)
 	reply, err := c.runBlockingCommand(ctx, *command)
+	for query.Consumer != "" && isWriteRefusal(err) && sleepWithJitter(ctx, maxBackoff) && !hasDeadlinePassed(retryDeadline) {
+		reply, err = c.runBlockingCommand(ctx, *command)
+	}
 	if cursor.IsTrimmed(unwrapReply(err)) {
 		if reply, err = c.readFromOtherNode(ctx, query); err != nil {
 			err = newCallError(ctx, err, command, false)
@@ -110,6 +113,13 @@ func (c *Client) readPage(ctx context.Context, query ChangesQuery) (ChangesPage,
 		changes := decodeList(d.getField(reply, "changes"), d.decodeChange)
 		return ChangesPage{changes, d.decodePosition(d.getField(reply, "next")), query.Partition}
 	})
+}
+
+// isWriteRefusal reports whether err may be the leader's refusal to save a named consumer's cursor, as while no majority
+// confirms. Another node would not help, but the command can be repeated.
+func isWriteRefusal(err error) bool {
+	failure, isReply := errors.AsType[*api.Error](unwrapReply(err))
+	return isReply && failure.Code == api.CodeRefused && failure.Reason == ""
 }
 
 // runBlockingCommand starts a read again whenever the pool leaves the node on which it waits.
