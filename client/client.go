@@ -129,7 +129,7 @@ func (c *Client) awaitFirstAddress(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.options.RetryTimeout, errTimeout)
 	defer cancel()
 	defer context.AfterFunc(c.pool.ctx, cancel)()
-	if err := dial.AwaitAnyAddress(ctx, c.options.Addresses); err != nil {
+	if err := dial.AwaitAnyAddress(ctx, c.options.Addresses, c.pool.getMinAnswerTime()); err != nil {
 		return fmt.Errorf("cannot connect to %s: %w", strings.Join(c.options.Addresses, ","), err)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"syscall"
+	"time"
 
 	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/codec/clusterpin"
@@ -58,15 +59,24 @@ func (p *pool) fetchClusterID(ctx context.Context, address string) (string, erro
 	return clusterID, err
 }
 
+// getMinAnswerTime returns dial.Options.MinAnswerTime. An answer of DNS from before the Client may lead to a former cluster,
+// which only a known ID rejects.
+func (p *pool) getMinAnswerTime() time.Time {
+	if p.pin.GetID() != "" {
+		return time.Time{}
+	}
+	return p.createdAt
+}
+
 // openConnection returns a connection that has only asked for its node's cluster ID, and that ID.
 func (p *pool) openConnection(ctx context.Context, address string, generation uint64) (*connection, string, error) {
 	config, err := p.options.loadCurrentTLS()
 	if err != nil {
 		return nil, "", err
 	}
-	dialOptions := dial.Options{TLS: config}
+	dialOptions := dial.Options{TLS: config, MinAnswerTime: p.getMinAnswerTime()}
 	if p.pin.GetID() == "" {
-		// This connection selects the cluster, and the process's last answer of DNS may still lead to a former one.
+		// This connection selects the cluster, so it prefers a new answer of DNS even to this Client's last one.
 		dialOptions.FreshAnswerTimeout = p.options.DialTimeout / 2
 	}
 	socket, err := dial.Open(ctx, address, dialOptions, dial.CompleteTLS)

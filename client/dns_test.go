@@ -67,11 +67,31 @@ func TestNewClientFollowsAChangedRecordOfASlowResolver(t *testing.T) {
 	require.Empty(t, former.getCommands())
 }
 
-func TestNewClientUsesTheLastAnswerOfASilentResolver(t *testing.T) {
+// The record may have changed meanwhile, so only a Client that knows its cluster may use an earlier Client's answer (F936).
+func TestNewClientUsesAnEarlierAnswerOnlyWithAClusterID(t *testing.T) {
 	t.Parallel()
-	node := startConstantNode(t, receiptReply)
+	for description, outage := range map[string]dnstest.Answer{"silent": {Release: t.Context().Done()}, "failing": {}} {
+		t.Run(description, func(t *testing.T) {
+			former := startConstantNode(t, receiptReply)
+			name := addHostName(former, dnstest.Answer{IPs: loopbackIPs})
+			require.NoError(t, newClient(t, client.Options{}, former).Connect(t.Context()))
+			name.SetAnswer(outage)
+
+			options := client.Options{DialTimeout: 400 * time.Millisecond, RetryTimeout: time.Second}
+			_, err := newClient(t, options, former).Put(t.Context(), "bookings", "key", []byte("value"))
+			require.ErrorIs(t, err, client.ErrRefused)
+			require.Empty(t, former.getCommands())
+			require.NoError(t, newClient(t, client.Options{ClusterID: "mock"}, former).Connect(t.Context()))
+		})
+	}
+}
+
+func TestSecondClientWaitsForAResolverThatIsSlowerThanDialTimeout(t *testing.T) {
+	t.Parallel()
+	const dialTimeout = time.Second
+	node := startPositionNode(t, nil)
 	name := addHostName(node, dnstest.Answer{IPs: loopbackIPs})
 	require.NoError(t, newClient(t, client.Options{}, node).Connect(t.Context()))
-	name.SetAnswer(dnstest.Answer{Release: t.Context().Done()})
-	require.NoError(t, newClient(t, client.Options{}, node).Connect(t.Context()))
+	name.SetAnswer(dnstest.Answer{IPs: loopbackIPs, Delay: 2 * dialTimeout})
+	require.NoError(t, newClient(t, client.Options{DialTimeout: dialTimeout, RetryTimeout: time.Minute}, node).Connect(t.Context()))
 }

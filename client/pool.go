@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -59,7 +60,8 @@ type pool struct {
 	followerCount atomic.Int64
 	dials         singleflight.Group
 	// names resolves every address from the first dial on, so that a later failover needs no DNS.
-	names dial.Prefetcher
+	names     dial.Prefetcher
+	createdAt time.Time
 	// detector belongs to watchNodes.
 	detector probe.Detector
 
@@ -76,7 +78,7 @@ func newPool(options *Options) *pool {
 	p := &pool{
 		options: options, ctx: ctx, cancel: func() { cancel(errClosed) },
 		idle: make(chan *connection, maxIdleConnections+api.MaxPartitionCount), classes: map[string]*connection{}, activity: make(chan struct{}, 1),
-		detector: probe.Detector{Timing: probe.ClientTiming},
+		detector: probe.Detector{Timing: probe.ClientTiming}, createdAt: time.Now(),
 	}
 	p.pin = clusterpin.New(options.ClusterID, options.Addresses, p.fetchClusterID)
 	p.dialContext, p.cancelDials = context.WithCancelCause(ctx)

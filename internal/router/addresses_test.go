@@ -18,6 +18,6 @@ func TestSeedsAndMembersAreResolvedBeforeTheirFirstDial(t *testing.T) {
 	for _, name := range []*dnstest.Name{seed, member} {
 		require.Eventually(t, func() bool { return name.GetReplyCount() > 0 }, 30*time.Second, time.Millisecond)
 		name.SetAnswer(dnstest.Answer{})
-		require.NoError(t, dial.AwaitAnyAddress(t.Context(), []string{name.ReplaceHost(":1")}))
+		require.NoError(t, dial.AwaitAnyAddress(t.Context(), []string{name.ReplaceHost(":1")}, time.Time{}))
 	}
 }

@@ -14,6 +14,6 @@ The client's `PUT` went to the former cluster, whose ID it then kept for good.
 | A new client never uses the last answer | A program that creates a client for each job would stop during an outage of DNS |
 | It waits until the lookup has failed | A silent resolver fails after 10 s or more, which exceeds `DialTimeout` |
 
-**What remains.** While DNS fails, or is slower than that, nothing can show that the record has changed. `Options.ClusterID` excludes the former cluster in that case too.
+**What remains.** While DNS fails, or is slower than that, nothing can show that the record has changed. `Options.ClusterID` excludes the former cluster in that case too. [F936](f936-new-client-pins-a-former-cluster.md) later closed this.
 
-**Tests.** `TestNewClientFollowsAChangedRecordOfASlowResolver` and `TestNewClientUsesTheLastAnswerOfASilentResolver` in `client`.
+**Test.** `TestNewClientFollowsAChangedRecordOfASlowResolver` in `client`.

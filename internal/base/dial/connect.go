@@ -19,7 +19,7 @@ func connectSocket(ctx context.Context, options *Options, address string) (net.C
 	if record == nil {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
-	pendingIPs, lookupEnded, err := record.resolveIPs(ctx, cmp.Or(options.FreshAnswerTimeout, defaultFreshAnswerTimeout))
+	pendingIPs, lookupEnded, err := record.resolveIPs(ctx, cmp.Or(options.FreshAnswerTimeout, defaultFreshAnswerTimeout), options.MinAnswerTime)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func connectSocket(ctx context.Context, options *Options, address string) (net.C
 		case <-nextAttempt:
 		case <-lookupEnded:
 			lookupEnded = nil
-			pendingIPs = slices.DeleteFunc(slices.Clone(record.getLastIPs()), func(ip string) bool {
+			pendingIPs = slices.DeleteFunc(slices.Clone(record.getLastIPs(options.MinAnswerTime)), func(ip string) bool {
 				return slices.Contains(attemptedIPs, ip)
 			})
 		}

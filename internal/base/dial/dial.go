@@ -17,6 +17,8 @@ type Options struct {
 	// FreshAnswerTimeout is how long after the start of a lookup the dial prefers its answer to the last one. The default
 	// is short, and suits only a caller whose handshake rejects another server at an outdated address.
 	FreshAnswerTimeout time.Duration
+	// MinAnswerTime excludes the answers that have arrived before it, even if the lookup fails. It must not be in the future.
+	MinAnswerTime time.Time
 	// WrapSocket, if set, returns the layer between the socket and TLS.
 	WrapSocket func(*net.TCPConn) net.Conn
 	// TLS may be nil. Its ServerName defaults to the host of the address.

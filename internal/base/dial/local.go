@@ -3,6 +3,7 @@ package dial
 import (
 	"net"
 	"slices"
+	"time"
 )
 
 // IsLocal reports whether address, a HOST:PORT, belongs to this machine. It does not wait for DNS: a host name counts by
@@ -14,7 +15,7 @@ func IsLocal(address string) bool {
 	host, _, _ := net.SplitHostPort(address) // An invalid address has an empty host, which matches nothing.
 	ips := []string{host}
 	if record := findHostRecord(address); record != nil {
-		ips = record.getLastIPs()
+		ips = record.getLastIPs(time.Time{})
 	}
 	ownAddresses, _ := net.InterfaceAddrs() // After an error, only the loopback addresses are known to be local.
 	return slices.ContainsFunc(ips, func(text string) bool {

@@ -42,22 +42,22 @@ func (p *Prefetcher) SetAddresses(ctx context.Context, addresses []string) {
 }
 
 func (r *hostRecord) repeatUntilResolved(ctx context.Context) {
-	for pause := minPrefetchPause; r.awaitFirstAnswer(ctx) != nil && sleep.For(ctx, pause); {
+	for pause := minPrefetchPause; r.awaitFirstAnswer(ctx, time.Time{}) != nil && sleep.For(ctx, pause); {
 		pause = min(2*pause, maxPrefetchPause)
 	}
 }
 
-// awaitFirstAnswer runs one lookup, unless the name has resolved before.
-func (r *hostRecord) awaitFirstAnswer(ctx context.Context) (err error) {
-	if len(r.getLastIPs()) == 0 {
-		_, _, err = r.resolveIPs(ctx, defaultFreshAnswerTimeout)
+// awaitFirstAnswer runs one lookup, unless the name has resolved since minAnswerTime.
+func (r *hostRecord) awaitFirstAnswer(ctx context.Context, minAnswerTime time.Time) (err error) {
+	if len(r.getLastIPs(minAnswerTime)) == 0 {
+		_, _, err = r.resolveIPs(ctx, defaultFreshAnswerTimeout, minAnswerTime)
 	}
 	return err
 }
 
 // AwaitAnyAddress returns nil once Open can dial one of addresses without waiting for DNS. It fails if one lookup of each
-// has failed, or ctx ends.
-func AwaitAnyAddress(ctx context.Context, addresses []string) (err error) {
+// has failed, or ctx ends. minAnswerTime is Options.MinAnswerTime.
+func AwaitAnyAddress(ctx context.Context, addresses []string, minAnswerTime time.Time) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(addresses))
@@ -66,7 +66,7 @@ func AwaitAnyAddress(ctx context.Context, addresses []string) (err error) {
 		if record == nil {
 			return nil
 		}
-		go func() { results <- record.awaitFirstAnswer(ctx) }()
+		go func() { results <- record.awaitFirstAnswer(ctx, minAnswerTime) }()
 	}
 	for range addresses {
 		lookupErr := <-results

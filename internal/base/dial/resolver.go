@@ -17,7 +17,7 @@ import (
 //   - Every dial asks again, so a changed record is followed.
 //   - The last answer is kept for the life of the process, and is used while the resolver fails or is slow. That includes
 //     "no such host", which name servers also answer during their own outages. An outdated address is harmless where
-//     the caller's handshake identifies the other side. Any other caller raises Options.FreshAnswerTimeout.
+//     the caller's handshake identifies the other side. Any other caller sets Options.MinAnswerTime.
 //   - A lookup outlives the dial that began it. The system's resolver waits 5 s for a lost reply or a dead name server,
 //     which exceeds every dial timeout, so a cancelled lookup would never succeed.
 
@@ -34,6 +34,9 @@ type hostRecord struct {
 	mutex sync.Mutex
 	// lastIPs is empty until a lookup has succeeded.
 	lastIPs []string
+	// answeredIPs arrived at answeredAt. It lacks those of lastIPs that listUnansweredIPs has kept.
+	answeredIPs []string
+	answeredAt  time.Time
 	// running is nil unless a lookup is in progress.
 	running *lookup
 }
@@ -55,10 +58,18 @@ func findHostRecord(address string) *hostRecord {
 	return record.(*hostRecord)
 }
 
-func (r *hostRecord) getLastIPs() []string {
+// getLastIPs omits the addresses that may have arrived before minAnswerTime.
+func (r *hostRecord) getLastIPs(minAnswerTime time.Time) []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.lastIPs
+	switch {
+	case minAnswerTime.IsZero():
+		return r.lastIPs
+	case r.answeredAt.Before(minAnswerTime):
+		return nil
+	default:
+		return r.answeredIPs
+	}
 }
 
 // joinLookup returns the lookup in progress, or starts one.
@@ -74,13 +85,14 @@ func (r *hostRecord) joinLookup() *lookup {
 
 func (r *hostRecord) runLookup(l *lookup) {
 	ips, err := net.DefaultResolver.LookupHost(context.Background(), r.host)
+	var keptIPs []string
 	if err == nil {
-		ips = append(ips, r.listUnansweredIPs(ips)...)
+		keptIPs = r.listUnansweredIPs(ips)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
-		r.lastIPs = ips
+		r.lastIPs, r.answeredIPs, r.answeredAt = slices.Concat(ips, keptIPs), ips, time.Now()
 	}
 	l.err, r.running = err, nil
 	close(l.ended)
@@ -91,7 +103,7 @@ func (r *hostRecord) runLookup(l *lookup) {
 func (r *hostRecord) listUnansweredIPs(ips []string) (kept []string) {
 	for network, isIPv6 := range map[string]bool{"ip4": false, "ip6": true} {
 		isOfOtherFamily := func(ip string) bool { return strings.Contains(ip, ":") != isIPv6 }
-		last := slices.DeleteFunc(slices.Clone(r.getLastIPs()), isOfOtherFamily)
+		last := slices.DeleteFunc(slices.Clone(r.getLastIPs(time.Time{})), isOfOtherFamily)
 		if len(last) == 0 || len(slices.DeleteFunc(slices.Clone(ips), isOfOtherFamily)) > 0 {
 			continue
 		}
@@ -104,18 +116,18 @@ func (r *hostRecord) listUnansweredIPs(ips []string) (kept []string) {
 }
 
 // resolveIPs returns the answer of a lookup, or the last answer if that lookup fails or exceeds freshAnswerTimeout. In the
-// latter case lookupEnded is not nil, and signals that getLastIPs may have changed.
+// latter case lookupEnded is not nil, and signals that getLastIPs may have changed. It ignores answers before minAnswerTime.
 func (r *hostRecord) resolveIPs(
-	ctx context.Context, freshAnswerTimeout time.Duration,
+	ctx context.Context, freshAnswerTimeout time.Duration, minAnswerTime time.Time,
 ) (ips []string, lookupEnded <-chan struct{}, err error) {
-	l, lastIPs := r.joinLookup(), r.getLastIPs()
+	l, lastIPs := r.joinLookup(), r.getLastIPs(minAnswerTime)
 	var timeout <-chan time.Time
 	if len(lastIPs) > 0 {
 		timeout = time.After(freshAnswerTimeout - time.Since(l.startedAt))
 	}
 	select {
 	case <-l.ended:
-		if ips = r.getLastIPs(); len(ips) == 0 {
+		if ips = r.getLastIPs(minAnswerTime); len(ips) == 0 {
 			return nil, nil, l.err
 		}
 		return ips, nil, nil

@@ -85,7 +85,7 @@ func TestFamilyKeepsItsLastAnswerUntilItsOwnQuerySucceeds(t *testing.T) {
 	} {
 		name.SetAnswer(step.answer)
 		<-record.joinLookup().ended
-		require.ElementsMatch(t, step.expected, record.getLastIPs())
+		require.ElementsMatch(t, step.expected, record.getLastIPs(time.Time{}))
 	}
 }
 
@@ -101,7 +101,7 @@ func TestLookupOutlivesTheDialThatBeganIt(t *testing.T) {
 	name, address, config := startNamedServer(t, dnstest.Answer{IPs: []string{serverIP}, Release: release})
 	require.ErrorIs(t, openAddress(address, config, 20*time.Millisecond, nil), context.DeadlineExceeded)
 	close(release)
-	require.Eventually(t, func() bool { return len(findHostRecord(address).getLastIPs()) > 0 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return len(findHostRecord(address).getLastIPs(time.Time{})) > 0 }, testTimeout, time.Millisecond)
 	name.SetAnswer(dnstest.Answer{})
 	require.NoError(t, openAddress(address, config, testTimeout, nil))
 }
@@ -117,7 +117,7 @@ func TestChangedRecordIsFollowed(t *testing.T) {
 
 func TestLateAnswerJoinsADialOfTheFormerAddress(t *testing.T) {
 	name, address, config := startNamedServer(t, answerWith(silentIP))
-	require.NoError(t, AwaitAnyAddress(t.Context(), []string{address}))
+	require.NoError(t, AwaitAnyAddress(t.Context(), []string{address}, time.Time{}))
 	release := make(chan struct{})
 	name.SetAnswer(dnstest.Answer{IPs: []string{serverIP}, Release: release})
 	require.NoError(t, openAddress(address, config, testTimeout, func() { close(release) }))
@@ -125,7 +125,7 @@ func TestLateAnswerJoinsADialOfTheFormerAddress(t *testing.T) {
 
 func TestRefusalDoesNotWaitForASilentResolver(t *testing.T) {
 	name, address, config := startNamedServer(t, answerWith(refusingIP))
-	require.NoError(t, AwaitAnyAddress(t.Context(), []string{address}))
+	require.NoError(t, AwaitAnyAddress(t.Context(), []string{address}, time.Time{}))
 	release := make(chan struct{})
 	defer close(release)
 	name.SetAnswer(dnstest.Answer{IPs: []string{serverIP}, Release: release})
@@ -153,14 +153,14 @@ func TestPrefetcherRepeatsALookupUntilItSucceeds(t *testing.T) {
 	prefetcher.SetAddresses(t.Context(), []string{address})
 	require.Error(t, openAddress(address, config, testTimeout, nil))
 	name.SetAnswer(answerWith(serverIP))
-	require.Eventually(t, func() bool { return len(findHostRecord(address).getLastIPs()) > 0 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return len(findHostRecord(address).getLastIPs(time.Time{})) > 0 }, testTimeout, time.Millisecond)
 }
 
 func TestAwaitAnyAddressNeedsOneAnswer(t *testing.T) {
 	silent := dnstest.NewName(dnstest.Answer{Release: t.Context().Done()}).ReplaceHost(":1")
 	failing := dnstest.NewName(dnstest.Answer{}).ReplaceHost(":1")
 	resolved := dnstest.NewName(answerWith(serverIP)).ReplaceHost(":1")
-	require.NoError(t, AwaitAnyAddress(t.Context(), []string{silent, failing, resolved}))
-	require.NoError(t, AwaitAnyAddress(t.Context(), []string{silent, serverIP + ":1"}))
-	require.ErrorAs(t, AwaitAnyAddress(t.Context(), []string{failing}), new(*net.DNSError))
+	require.NoError(t, AwaitAnyAddress(t.Context(), []string{silent, failing, resolved}, time.Time{}))
+	require.NoError(t, AwaitAnyAddress(t.Context(), []string{silent, serverIP + ":1"}, time.Time{}))
+	require.ErrorAs(t, AwaitAnyAddress(t.Context(), []string{failing}, time.Time{}), new(*net.DNSError))
 }
