@@ -51,7 +51,7 @@ type catalogOwner struct {
 
 func newCatalogSaver(d *dataPlane) *catalogSaver {
 	d.archive.Files.Directory = datadir.GetCatalogPath(d.instance.node.directory.Path)
-	d.archive.LocateMembers = d.instance.node.locateMembers
+	d.archive.NodeName, d.archive.LocateMembers = d.instance.node.self.Name, d.instance.node.locateMembers
 	return &catalogSaver{d, make(chan catalogOwner, 1)}
 }
 

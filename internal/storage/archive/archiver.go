@@ -32,7 +32,7 @@ const (
 // Archiver copies a cluster's log into an archive.
 type Archiver struct {
 	// ConnectMember, unless nil, returns a connection to a data node that its own node names, and a function that
-	// closes it. The archiver asks such nodes only for catalogs that its own node has missed.
+	// closes it. The archiver asks such nodes only for catalogs and frames that its own nodes lack.
 	ConnectMember func(address string) (AdminFunc, func(), error)
 	// Release is what the archiver reports to the nodes. It is initially that of this binary.
 	Release api.Release
@@ -44,6 +44,8 @@ type Archiver struct {
 
 	// members holds the data nodes that checkOwner has last accepted.
 	members []memberLocation
+	// fallback is nil unless only other members have the next frames.
+	fallback *memberFallback
 	// pending holds the frames that follow the archive's last segment. It is nil until a new archive has its start.
 	pending *Segment
 	// catalogVersion identifies the last stored catalog. No frame of pending needs a later one.
@@ -222,6 +224,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 	limitedLogger := loglimit.New(a.logger)
 	a.search, a.isSearchDue = dictionarySearch{stop: func() {}}, true // It needs the members of the first batch.
 	defer func() { a.search.stop() }()
+	defer a.closeFallback()
 	for ctx.Err() == nil {
 		err := a.flushIfDue(ctx)
 		if err == nil {
@@ -278,7 +281,7 @@ func (a *Archiver) copyBatch(ctx context.Context) (leaderIndex uint64, err error
 		after = new(a.pending.GetLast())
 	}
 	request := ReadRequest{After: after, CatalogVersion: a.catalogVersion, ArchivedAt: a.archivedAt, Release: a.Release}
-	received, err := a.nodes.readBatch(ctx, a.clusterID, request)
+	received, err := a.readBatch(ctx, request)
 	if err == nil {
 		err = a.checkOwner(ctx, received.Members)
 	}

@@ -42,9 +42,16 @@ func (n Node) readBatch(ctx context.Context, clusterID string, request ReadReque
 	case received.segment.ClusterID != clusterID:
 		return nil, fmt.Errorf("the node is of cluster %s, expected %s", received.segment.ClusterID, clusterID)
 	case request.After != nil && received.segment.After != *request.After:
-		return nil, fmt.Errorf("%w: the node's log starts after %v", storage.ErrTrimmed, received.segment.After)
+		return nil, &trimmedError{received}
 	}
 	return received, nil
+}
+
+// trimmedError is the answer of a node whose log starts after the requested position.
+type trimmedError struct{ reply *batch }
+
+func (e *trimmedError) Error() string {
+	return fmt.Sprintf("%v: the node's log starts after %v", storage.ErrTrimmed, e.reply.segment.After)
 }
 
 // nodeSelector reads from one node until it fails or lags.
@@ -63,8 +70,11 @@ type nodeReply struct {
 }
 
 // readBatch returns the first answer. It asks the next node whenever one fails, and all of them after nodeTimeout.
-// The error matches ErrGap if every node has trimmed the requested frames, and ErrOtherCluster if one has another history.
-func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request ReadRequest) (*batch, error) {
+// After a failure, trimmed holds the replies of the nodes that have trimmed the requested frames. The error matches
+// ErrOtherCluster if a node has another history.
+func (s *nodeSelector) readBatch(
+	ctx context.Context, clusterID string, request ReadRequest,
+) (_ *batch, trimmed []*batch, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	replies, askedCount := make(chan nodeReply, len(s.nodes)), 0
@@ -80,11 +90,10 @@ func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request 
 	askNodes(1)
 	timeouts := time.Tick(nodeTimeout)
 	var failures []error
-	trimmedCount := 0
 	for len(failures) < len(s.nodes) {
 		select {
 		case <-timeouts:
-			if askedCount == len(s.nodes) && len(failures) > trimmedCount {
+			if askedCount == len(s.nodes) && len(failures) > len(trimmed) {
 				// A silent node must not delay the next attempt at one that has refused.
 				time.AfterFunc(nodeTimeout, cancel)
 			}
@@ -92,10 +101,10 @@ func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request 
 		case reply := <-replies:
 			if reply.err == nil {
 				s.selectNode(reply)
-				return reply.batch, nil
+				return reply.batch, nil, nil
 			}
-			if errors.Is(reply.err, storage.ErrTrimmed) {
-				trimmedCount++
+			if answer, isTrimmed := errors.AsType[*trimmedError](reply.err); isTrimmed {
+				trimmed = append(trimmed, answer.reply)
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", s.nodes[reply.offset].Address, reply.err))
 			askNodes(1)
@@ -103,13 +112,9 @@ func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request 
 	}
 	err := errors.Join(failures...)
 	if slices.ContainsFunc(failures, isOtherHistory) {
-		return nil, newDivergenceError(err)
+		return nil, nil, newDivergenceError(err)
 	}
-	if trimmedCount == len(s.nodes) {
-		return nil, fmt.Errorf("%w: no node retains the log after %v; start an archive at a new location, "+
-			"and then take a backup:\n%w", ErrGap, *request.After, err)
-	}
-	return nil, err
+	return nil, trimmed, err
 }
 
 // selectNode continues with the node of reply, unless that lags the leader.

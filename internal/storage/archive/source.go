@@ -45,9 +45,10 @@ type batch struct {
 	LeaderIndex  uint64 `json:"leader_index"`
 	// Catalogs follow the request's. If the segment has frames, they include every one that the node has.
 	Catalogs []Catalog `json:"catalogs"`
-	// HasMoreCatalogs says that a limit has cut Catalogs. Release 0.5.0 sends neither this nor Members.
+	// HasMoreCatalogs says that a limit has cut Catalogs. Release 0.5.0 sends none of these three fields.
 	HasMoreCatalogs bool             `json:"has_more_catalogs,omitempty"`
 	Members         []memberLocation `json:"members,omitempty"`
+	NodeName        string           `json:"node_name,omitempty"`
 	// segment starts later than requested if the node has trimmed its log. It has no CatalogVersion.
 	segment *Segment
 }
@@ -105,6 +106,7 @@ type Store interface {
 
 // Source serves a node's applied log to archivers. It is safe for concurrent use.
 type Source struct {
+	NodeName string
 	Log      Log
 	Store    Store
 	Catalogs CatalogRecorder
@@ -150,7 +152,7 @@ func (s *Source) ReadBatch(request ReadRequest, appliedIndex, leaderIndex uint64
 	if !request.OmitsFrames && !state.History.Contains(segment.After) {
 		return nil, fmt.Errorf("position %v %s %s", segment.After, otherHistoryText, segment.ClusterID)
 	}
-	reply := &batch{AppliedIndex: appliedIndex, LeaderIndex: leaderIndex, segment: segment}
+	reply := &batch{AppliedIndex: appliedIndex, LeaderIndex: leaderIndex, NodeName: s.NodeName, segment: segment}
 	if s.LocateMembers != nil {
 		reply.Members = listLocations(s.LocateMembers(state.Members))
 	}
