@@ -195,13 +195,17 @@ func (n *node) setEverythingAside(cause error) error {
 // checkOrigin compares the origin of the data files with the cluster that the node is about to take part in, and
 // records it if it is absent. hasControl says that the control records, which are then the authority, name it.
 func (n *node) checkOrigin(clusterID string, hasControl bool) (repair.Lineage, error) {
+	hasSeparateLog, err := n.directory.HasSeparateLog()
+	if err != nil {
+		return repair.Lineage{}, err
+	}
 	origin, err := n.directory.ReadOrigin()
 	switch {
 	case origin.HasOtherLog:
 		return repair.Lineage{}, errOtherLog
 	case err != nil || (origin.ClusterID == clusterID && origin.Name == n.self.Name):
 		return origin.Lineage, err
-	case !hasControl && n.directory.HasData(), origin.ClusterID != "" && n.directory.HasSeparateLog():
+	case !hasControl && n.directory.HasData(), origin.ClusterID != "" && hasSeparateLog:
 		return repair.Lineage{}, fmt.Errorf("%w: %s holds data of node %q of cluster %s, not of node %q of cluster %s",
 			control.ErrForeignDisk, n.directory.Path, origin.Name, cmp.Or(origin.ClusterID, "unknown"),
 			n.self.Name, clusterID)

@@ -24,10 +24,27 @@ import (
 type JoinToken struct {
 	ClusterID, ReplacedClusterID string
 	Position                     api.Position
+	// LossStarts holds the positions, in earlier epochs, after which acknowledged writes may be missing.
+	LossStarts []api.Position
 }
 
 func (t JoinToken) String() string {
-	return fmt.Sprintf("%s@%s@%v", t.ClusterID, t.ReplacedClusterID, t.Position)
+	parts := []string{t.ClusterID, t.ReplacedClusterID, t.Position.String()}
+	for _, start := range t.LossStarts {
+		parts = append(parts, start.String())
+	}
+	return strings.Join(parts, "@")
+}
+
+// listLossStarts returns JoinToken.LossStarts for a cluster with state that continues the old log up to last.
+func listLossStarts(state *metadata.State, last api.Position) (starts []api.Position) {
+	for _, loss := range state.Losses {
+		start := api.Position{Epoch: loss.Epoch, Index: loss.AfterIndex}
+		if loss.Epoch < last.Epoch && loss.LastIndex == 0 && !loss.IsAcknowledged && !slices.Contains(starts, start) {
+			starts = append(starts, start)
+		}
+	}
+	return starts
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -36,9 +53,15 @@ func (t JoinToken) MarshalText() ([]byte, error) { return []byte(t.String()), ni
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *JoinToken) UnmarshalText(text []byte) (err error) {
 	clusterID, rest, _ := strings.Cut(string(text), "@")
-	replacedID, position, _ := strings.Cut(rest, "@")
-	t.ClusterID, t.ReplacedClusterID = clusterID, replacedID
-	if t.Position, err = api.ParsePosition(position); err != nil || clusterID == "" || replacedID == "" {
+	replacedID, rest, _ := strings.Cut(rest, "@")
+	positions := strings.Split(rest, "@")
+	*t = JoinToken{ClusterID: clusterID, ReplacedClusterID: replacedID}
+	t.Position, err = api.ParsePosition(positions[0])
+	for _, position := range positions[1:] {
+		start, startErr := api.ParsePosition(position)
+		t.LossStarts, err = append(t.LossStarts, start), errors.Join(err, startErr)
+	}
+	if err != nil || clusterID == "" || replacedID == "" {
 		return fmt.Errorf("invalid token %.100q, expected NEW_CLUSTER_ID@OLD_CLUSTER_ID@POSITION as `recover --in-place` has "+
 			"printed it", text)
 	}
@@ -75,7 +98,7 @@ func (r *Recovery) separateJoiners() error {
 				continue
 			}
 			if origin, _ := s.directory.ReadOrigin(); origin.ClusterID != converted.State.ClusterID {
-				if err := s.checkPrefix(last); err != nil {
+				if err := s.checkPrefix(last, listLossStarts(converted.State, last)); err != nil {
 					return err
 				}
 			}
@@ -134,6 +157,7 @@ func (r *Recovery) ConvertInPlace(ctx context.Context, members []metadata.Member
 	}
 	r.Join = &JoinToken{ClusterID: r.State.ClusterID}
 	r.Join.ReplacedClusterID, r.Join.Position = findContinuedLog(old, r.Position)
+	r.Join.LossStarts = listLossStarts(r.State, r.Join.Position)
 	r.State.ReplacedClusterID = r.Join.ReplacedClusterID
 	return holder.directory.ChangeCluster(r.State.ClusterID, holder.Name, func(path string) error {
 		return bootstrapControl(path, r.State, holder.Name)
@@ -189,7 +213,7 @@ func (r *Recovery) JoinCluster(token JoinToken) error {
 		if err := errors.Join(s.checkKeepable(), s.directory.CheckNoRecovery()); err != nil {
 			return err
 		}
-		if err := s.checkPrefix(token.Position); err != nil {
+		if err := s.checkPrefix(token.Position, token.LossStarts); err != nil {
 			return err
 		}
 	}
@@ -200,10 +224,18 @@ func (r *Recovery) JoinCluster(token JoinToken) error {
 	return err
 }
 
-// checkPrefix returns an error if the survivor holds a write that the old log up to last may lack.
-func (s *survivor) checkPrefix(last api.Position) error {
+// checkPrefix returns an error if the survivor holds a write that the old log up to last may lack. A node that never
+// learned of a failover has the writes behind the fence in its log, beyond one of lossStarts.
+func (s *survivor) checkPrefix(last api.Position, lossStarts []api.Position) error {
 	end := metadata.Extent{Last: s.logState.Last, Orphans: s.logState.Orphans}.FindEnd()
-	if end.Index > last.Index || end.Epoch > last.Epoch || len(s.logState.Orphans) > 0 {
+	hasOrphans := len(s.logState.Orphans) > 0 ||
+		slices.ContainsFunc(lossStarts, func(start api.Position) bool { return start.Epoch == end.Epoch && start.Less(end) })
+	if hasOrphans && end.Epoch < last.Epoch { // A recovery from this directory alone would lose the later epochs.
+		return fmt.Errorf("node %q holds writes up to %v from before a failover that the new cluster, which continues %v, may "+
+			"lack. Only the first recovery can merge them, if a --from names this directory. Keep it for them, and start this "+
+			"node empty", s.Name, end, last)
+	}
+	if end.Index > last.Index || end.Epoch > last.Epoch || hasOrphans {
 		return fmt.Errorf("node %q holds writes up to %v that the new cluster, which continues %v, may lack. To keep "+
 			"them, recover from this directory, and start the other nodes empty. To give them up, start this node "+
 			"empty", s.Name, end, last)

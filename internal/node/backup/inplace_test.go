@@ -168,7 +168,7 @@ func TestRepeatedRecoveryInPlaceContinuesTheSameOldLog(t *testing.T) {
 	for earlierCount := range 3 {
 		recovery, _, err := convertInPlace(t.Context(), t, shorter)
 		require.NoError(t, err)
-		require.Equal(t, JoinToken{recovery.State.ClusterID, "old", api.Position{Epoch: 1, Index: 1}}, *recovery.Join)
+		require.Equal(t, JoinToken{recovery.State.ClusterID, "old", api.Position{Epoch: 1, Index: 1}, nil}, *recovery.Join)
 		require.Equal(t, "old", recovery.State.ReplacedClusterID)
 		require.Equal(t, earlierCount > 0, strings.Contains(fmt.Sprint(recovery.ListWarnings()), "continues 1:1"))
 		require.True(t, recovery.State.IsLost(api.Position{Epoch: 1, Index: 2}))
@@ -186,7 +186,7 @@ func TestRecoveryInPlaceOfSeveralDirectoriesCanBeRepeated(t *testing.T) {
 		recovery, path, err := convertInPlace(t.Context(), t, paths...)
 		require.NoError(t, err)
 		require.Equal(t, longer, path)
-		require.Equal(t, JoinToken{recovery.State.ClusterID, "old", api.Position{Epoch: 1, Index: 2}}, *recovery.Join)
+		require.Equal(t, JoinToken{recovery.State.ClusterID, "old", api.Position{Epoch: 1, Index: 2}, nil}, *recovery.Join)
 		requireConverted(t, longer, []string{"first@1:1", "second@1:2"}, listLosses(t, recovery.State))
 		directory, err := datadir.Lock(shorter)
 		require.NoError(t, err)
@@ -257,7 +257,9 @@ func TestRehearsalOnCopiesLeavesTheSeparateLogsOfTheSurvivors(t *testing.T) {
 	require.Equal(t, api.Position{Epoch: 1, Index: 2}, recovery.Position)
 	require.NoError(t, joinCluster(t, shorter, *recovery.Join))
 	for _, path := range []string{longer, shorter} {
-		require.True(t, (&datadir.Directory{Path: path}).HasSeparateLog(), "an owner keeps its log in its log directory")
+		isSeparate, err := (&datadir.Directory{Path: path}).HasSeparateLog()
+		require.NoError(t, err)
+		require.True(t, isSeparate, "an owner keeps its log in its log directory")
 	}
 }
 
@@ -274,4 +276,25 @@ func TestCatalogSequenceDoesNotFallAlongARecoveredLog(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, loggedSequence+1, recovery.State.GetCatalogSequence())
 	}
+}
+
+// a1 never learned of the failover, so its fenced write is still in its log.
+func TestFormerLeaderWithAnUnmergedWriteDoesNotJoin(t *testing.T) {
+	t.Parallel()
+	fenced, _ := newFailoverStates(t)
+	common := newFrame(1, 1, "common")
+	holder := writeSurvivor(t, fenced, "b1", appendFrames(common, newCatalogFrame(2, 2, onlyTable), newCatalogFrame(3, 3, onlyTable)))
+	formerLeader := writeSurvivor(t, cutState(fenced, 1), "a1", appendFrames(common, newFrame(1, 2, "fenced")))
+	follower := writeSurvivor(t, cutState(fenced, 1), "a1", appendFrames(common))
+	for range 2 { // The second command only repeats the token.
+		recovery, _, err := convertInPlace(t.Context(), t, holder)
+		require.NoError(t, err)
+		var token JoinToken
+		require.NoError(t, token.UnmarshalText([]byte(recovery.Join.String())))
+		require.Equal(t, *recovery.Join, token)
+		require.ErrorContains(t, joinCluster(t, formerLeader, token), "holds writes up to 1:2")
+		require.NoError(t, joinCluster(t, follower, token))
+	}
+	_, err := OpenRecovery([]string{holder, formerLeader})
+	require.ErrorContains(t, err, "holds writes up to 1:2")
 }

@@ -46,9 +46,15 @@ func ignoreNotExist(err error) error {
 	return err
 }
 
-func isPresent(path string) bool {
+func checkPresent(path string) (bool, error) {
 	_, err := os.Lstat(path)
-	return err == nil
+	return err == nil, ignoreNotExist(err)
+}
+
+// isPresent is checkPresent for a caller that loses nothing if a failure counts as absence.
+func isPresent(path string) bool {
+	isFound, _ := checkPresent(path)
+	return isFound
 }
 
 func isSameFile(firstPath, secondPath string) bool {
@@ -79,9 +85,9 @@ func isLogName(name string) bool {
 }
 
 // HasSeparateLog reports whether the log is in a log directory.
-func (d *Directory) HasSeparateLog() bool {
-	target, _ := findLogTarget(GetLogPath(d.Path))
-	return target != ""
+func (d *Directory) HasSeparateLog() (bool, error) {
+	target, err := findLogTarget(GetLogPath(d.Path))
+	return target != "", err
 }
 
 // CheckLogIsMounted returns ErrUnpaired if the log is in a log directory that lacks it.

@@ -3,6 +3,7 @@ package datadir
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,22 @@ func lockForTest(t *testing.T, path, logDirectory string) *Directory {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = d.Close() })
 	return d
+}
+
+func hasSeparateLog(t *testing.T, d *Directory) bool {
+	isSeparate, err := d.HasSeparateLog()
+	require.NoError(t, err)
+	return isSeparate
+}
+
+// A link to itself makes each lookup below it fail, as an I/O error does.
+func TestFailedLookupOfTheLogIsNoAbsence(t *testing.T) {
+	t.Parallel()
+	d := &Directory{Path: t.TempDir()}
+	require.NoError(t, os.Symlink(currentName, filepath.Join(d.Path, currentName)))
+	require.ErrorIs(t, d.finishMove(), syscall.ELOOP)
+	require.ErrorIs(t, d.DetachLog(), syscall.ELOOP)
+	require.ErrorContains(t, d.WriteOrigin(Origin{ClusterID: "id"}), "lstat "+GetLogPath(d.Path))
 }
 
 func requireSegment(t *testing.T, directory string) {
@@ -84,7 +101,7 @@ func TestInterruptedMoveKeepsTheLog(t *testing.T) {
 			requireSegment(t, GetLogPath(path))
 			require.NoError(t, d.RelocateLog())
 			requireSegment(t, GetLogPath(path))
-			require.Equal(t, isSeparate[1], d.HasSeparateLog())
+			require.Equal(t, isSeparate[1], hasSeparateLog(t, d))
 			require.Equal(t, []string{"log", originName}, listNames(t, d.getCurrentPath("")))
 			if isSeparate[0] {
 				require.Empty(t, listNames(t, directories[0]))

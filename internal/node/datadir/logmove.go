@@ -139,11 +139,16 @@ func copyFile(sourcePath, destinationPath string) error {
 // finishMove completes a committed move. Each of its steps can be repeated.
 func (d *Directory) finishMove() error {
 	link, next, old := GetLogPath(d.Path), d.getCurrentPath(nextLogName), d.getCurrentPath(oldLogName)
-	if isPresent(next) {
+	hasNext, nextErr := checkPresent(next)
+	hasLink, linkErr := checkPresent(link)
+	if err := errors.Join(nextErr, linkErr); err != nil {
+		return err
+	}
+	if hasNext {
 		if err := nameCopy(next); err != nil {
 			return err
 		}
-		if isPresent(link) {
+		if hasLink {
 			if err := renameDurably(link, old); err != nil {
 				return err
 			}

@@ -70,9 +70,8 @@ func isLogOwner(root, link string) bool {
 		(recorded.CurrentInode == own.CurrentInode || recorded.LogInode != own.LogInode)
 }
 
-func (d *Directory) ownsLog() bool {
-	return !d.HasSeparateLog() || isLogOwner(d.Path, GetLogPath(d.Path))
-}
+// ownsLog is for a separate log.
+func (d *Directory) ownsLog() bool { return isLogOwner(d.Path, GetLogPath(d.Path)) }
 
 // adoptLog makes d the owner of a separate log that is where LockWithLog was told, and of the set-aside logs beside it.
 func (d *Directory) adoptLog() error {
@@ -102,11 +101,8 @@ func (d *Directory) adoptLog() error {
 
 // DetachLog replaces the link to a log that d does not own with a copy, and releases that log.
 func (d *Directory) DetachLog() error {
-	if d.ownsLog() {
-		return nil
-	}
 	target, err := findLogTarget(GetLogPath(d.Path))
-	if err != nil {
+	if target == "" || d.ownsLog() {
 		return err
 	}
 	// The copy has no Origin of its own, which would reveal this later.

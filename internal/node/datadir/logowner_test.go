@@ -65,7 +65,7 @@ func TestRenamedOrReplacedDataDirectoryKeepsItsLog(t *testing.T) {
 
 	require.NoError(t, os.CopyFS(path, os.DirFS(renameDirectory(t, path))))
 	d = lockForTest(t, path, logDirectory)
-	require.True(t, d.HasSeparateLog() && d.ownsLog())
+	require.True(t, hasSeparateLog(t, d) && d.ownsLog())
 }
 
 func TestCopyLeavesTheSetAsideLogOfTheOriginal(t *testing.T) {

@@ -64,8 +64,11 @@ func (d *Directory) ReadOrigin() (Origin, error) {
 }
 
 func (d *Directory) readOriginCopies() (origin, logOrigin Origin, err error) {
-	origin, err = readOrigin(getOriginPath(d.Path))
-	if err == nil && d.HasSeparateLog() {
+	isSeparate, err := d.HasSeparateLog()
+	if err == nil {
+		origin, err = readOrigin(getOriginPath(d.Path))
+	}
+	if err == nil && isSeparate {
 		logOrigin, err = readOrigin(getLogOriginPath(d.Path))
 	}
 	return origin, logOrigin, err
@@ -73,9 +76,12 @@ func (d *Directory) readOriginCopies() (origin, logOrigin Origin, err error) {
 
 // restoreOriginCopies writes a copy that is absent or damaged, unless the disk is full.
 func (d *Directory) restoreOriginCopies() error {
+	if isSeparate, err := d.HasSeparateLog(); !isSeparate {
+		return err
+	}
 	origin, logOrigin, err := d.readOriginCopies()
 	switch {
-	case err != nil || !d.HasSeparateLog() || origin.ClusterID == logOrigin.ClusterID:
+	case err != nil || origin.ClusterID == logOrigin.ClusterID:
 		return err
 	case origin.ClusterID == "":
 		origin = logOrigin
@@ -109,7 +115,11 @@ func decodeOrigin(data []byte) (origin Origin, err error) {
 
 // WriteOrigin replaces each copy atomically and durably. The log's has no Lineage, which needs the store too.
 func (d *Directory) WriteOrigin(origin Origin) error {
-	if d.HasSeparateLog() {
+	isSeparate, err := d.HasSeparateLog()
+	if err != nil {
+		return err
+	}
+	if isSeparate {
 		logOrigin := origin
 		logOrigin.Lineage = repair.Lineage{}
 		if err := writeOrigin(getLogOriginPath(d.Path), logOrigin); err != nil {
