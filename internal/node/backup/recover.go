@@ -107,6 +107,9 @@ func (r *Recovery) planLosses() error {
 	_, hasEpoch := r.State.History.FindEnd(r.Position.Epoch)
 	mayLackFailover := r.State.NextTable < logged.NextTable && !hasEpoch
 	r.UndefinedTables = r.State.AdoptLoggedTables(logged.NextTable, logged.Live)
+	if err := r.removeUndefinedIndexes(r.isIndexTable); err != nil {
+		return err
+	}
 	r.State.RemoveIndexPredecessors(mayLackFailover)
 	fenced := slices.DeleteFunc(listTableIDs(r.State), func(id api.TableID) bool {
 		return !slices.Contains(logged.Fenced, id)

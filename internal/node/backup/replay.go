@@ -72,6 +72,9 @@ func (in *input) replayArchive(ctx context.Context, data *kvstore.Store, result 
 		return nil
 	}
 	result.State, result.UndefinedTables = r.catalogs.deriveState(data, r.precedesPoint)
+	if err := result.removeUndefinedIndexes(func(id api.TableID) (bool, error) { return r.isIndexTable(ctx, id) }); err != nil {
+		return err
+	}
 	result.LacksCatalog = !r.catalogs.hasSequence(r.last.CatalogSequence)
 	if err := r.resolveSuspended(ctx, result); err != nil {
 		return err
