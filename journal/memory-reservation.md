@@ -35,6 +35,15 @@ Three nodes of 400 MiB, version 1, on a shared machine with a load average of 40
 | 5,000 incomplete headers | 347 MiB* | 359 MiB | 288 MiB |
 | 16,000 idle HTTP connections | 301 MiB* | 247 MiB | 285 MiB |
 
-The runs with * precede the second version of the fixes for [headers](bugs/f1070-incomplete-http-headers-exceed-memory.md) and [the encoder](bugs/f945-unread-fields-exceed-memory.md). All precede the reservation for the leader's own reads.
+The runs with * precede the second version of the fixes for [headers](bugs/f1070-incomplete-http-headers-exceed-memory.md) and [the encoder](bugs/f945-unread-fields-exceed-memory.md). All precede the reservation for the leader's own reads, and the router's final limits.
 
-I had assumed that a bound on the live bytes suffices. Both kills that remained after the first fixes were of garbage: a flood whose holders were replaced at once, and a router whose heap limit equalled its control group's.
+Six or seven of such loads at once failed no small write either, but left little room:
+
+| Target | Loads | Peak | Result |
+|---|---|---|---|
+| Leader of 400 MiB | 4 | 352 to 423 MiB | No kill. The leader changed in at least one |
+| Leader of 2 GiB | 3 | 1.1 to 1.3 GiB | No kill. The leader changed in both runs. The one whose log I read was a handover because it was slower than the others |
+| Router of 400 MiB, with full queues and a heap limit that followed the live heap | 1 | | **Killed** |
+| Router of 400 MiB, with smaller queues and a heap limit of at most 300 MiB | 8 | 251 to 429 MiB | No kill |
+
+I had assumed that a bound on the live bytes suffices. Two kills that remained after the first fixes were of garbage: a flood whose holders were replaced at once, and a router whose heap limit equalled its control group's.

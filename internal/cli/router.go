@@ -25,8 +25,6 @@ const (
 	routerMemoryLimit = 400 << 20
 	// routerGCHeadroom is as the server's gc_headroom.
 	routerGCHeadroom = 128 << 20
-	// The clients' connections get one part in routerConnectionDivisor of the machine's or the control group's memory.
-	routerConnectionDivisor = 4
 )
 
 // RouterCommand is `quorate router`.
@@ -65,8 +63,7 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 		options.ServerTLS = source.NewConfig()
 	}
 	options.TLSSource = source
-	totalBytes := memory.DetectTotalBytes()
-	options.ConnectionBytes = int(totalBytes / routerConnectionDivisor)
+	options.MemoryBytes = memory.DetectTotalBytes()
 	if options.Audit, err = audit.Open(c.AuditLog, options.Logger); err != nil {
 		return err
 	}
@@ -81,14 +78,17 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 	if c.Supervised {
 		go exitWithSupervisor()
 	}
-	go newRouterCollector(totalBytes).run(ctx)
+	go newRouterCollector(options.MemoryBytes).run(ctx)
 	return router.Run(ctx, options)
 }
 
-// newRouterCollector keeps the garbage well within totalBytes, but does not collect continuously beside a large live heap.
+// newRouterCollector keeps the heap well within totalBytes. As far as that allows, it does not collect continuously beside
+// a large live heap.
 func newRouterCollector(totalBytes int64) collector {
-	limitBytes := min(routerMemoryLimit, totalBytes*5/8)
-	return collector{routerGCHeadroom, func(liveBytes int64) int64 { return max(limitBytes, liveBytes+limitBytes/8) }}
+	limitBytes := min(routerMemoryLimit, totalBytes/2)
+	return collector{routerGCHeadroom, func(liveBytes int64) int64 {
+		return min(max(limitBytes, liveBytes+limitBytes/8), totalBytes*3/4)
+	}}
 }
 
 func (c *RouterCommand) buildOptions() (options router.Options, err error) {

@@ -60,7 +60,7 @@ func newForwarder(r *Router) *forwarder {
 		GetCredential: r.getSessionID,
 		DecodeValue:   func(stored []byte) ([]byte, *api.Error) { return r.service.DecodeValue(stored) },
 		Options: gateway.Options{
-			MaxBytes: callBudgetBytes, LargeReadBytes: largeReadBytes, IdleProbeInterval: idleProbeInterval,
+			MaxBytes: r.options.scaleBudget(callBudgetBytes), LargeReadBytes: largeReadBytes, IdleProbeInterval: idleProbeInterval,
 		},
 	}
 	_, _ = rand.Read(config.IDKey[:]) // It never fails.

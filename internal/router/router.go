@@ -63,8 +63,8 @@ type Options struct {
 	// RequireAuth rejects anonymous clients even while the cluster has no users. RequireHTTPAuth does so on
 	// HTTPAddress alone.
 	RequireAuth, RequireHTTPAuth bool
-	// ConnectionBytes, unless 0, bounds the memory of the clients' connections.
-	ConnectionBytes int
+	// MemoryBytes, unless 0, is the memory of the machine or the control group. It bounds the connections and the queues.
+	MemoryBytes int64
 	// TakesOver replaces the router that serves ListenAddress, if there is one, and keeps its connections open.
 	TakesOver bool
 	// OnTakeover, if set, gets the ID of the process that is replacing this one.
@@ -134,8 +134,10 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 	r.service = service.New(service.Config{
 		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, RunAfterPass: loop.RunAfterPass,
 		RequireAuth: options.RequireAuth, Audit: options.Audit,
-		Memory:       fairshare.NewMemory(reservableBytes),
-		MaxCallBytes: callBudgetBytes, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,
+		Memory:       fairshare.NewMemory(options.scaleBudget(reservableBytes)),
+		MaxCallBytes: options.scaleBudget(callBudgetBytes), InputBudgetBytes: options.scaleBudget(inputBudgetBytes),
+		// Unsent replies may reach twice their budget.
+		OutputBudgetBytes: options.scaleBudget(2*outputBudgetBytes) / 2,
 	}, &backend{r.forwarder, newFeed(r), r})
 	r.server = respserver.New(r.service, respserver.Config{
 		Version: options.Version, DescribeProcess: r.describeProcess, HasLittleMemory: true, IsOnlyAddress: true,

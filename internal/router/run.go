@@ -68,7 +68,7 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 	}
 	defer r.loop.Close()
 	limits := clientlistener.NewLimitsWithin(descriptors.GetLimit()-upstreamCount-otherDescriptorCount,
-		clientlistener.Memory{LimitBytes: options.ConnectionBytes, IsTLS: options.ServerTLS != nil})
+		clientlistener.Memory{LimitBytes: int(options.MemoryBytes / connectionMemoryDivisor), IsTLS: options.ServerTLS != nil})
 	sockets.limits = limits
 	serverTLS := fairshare.LimitHandshakes(options.ServerTLS)
 	if sockets.http == nil && options.HTTPAddress != "" {
