@@ -96,8 +96,10 @@ func TestOperatorCommands(t *testing.T) {
 		require.Equal(t, replicated, replicated.ApplyProposal(p), "step %d took effect twice", i)
 	}
 	require.Equal(t, &Table{ID: 4, Name: "t", DefaultScope: "strict"}, replicated.State.FindTable("t"))
-	require.Equal(t, &User{Name: "root", PasswordHash: "hash", Rights: map[string]string{"*": "admin", "t": "read"}},
-		replicated.State.FindUser("root"))
+	require.Equal(t, &User{
+		Name: "root", PasswordHash: "hash", Rights: map[string]string{"*": "admin", "t": "read"},
+		UserIdentity: replicated.State.FindUserIdentity("root"),
+	}, replicated.State.FindUser("root"))
 	require.Zero(t, replicated.State.FindScope("strict").OperatorStep)
 }
 

@@ -44,6 +44,7 @@ type Command struct {
 	DegradeScope *NamedScope `json:",omitempty"`
 	RestoreScope string      `json:",omitempty"`
 
+	// CreateUser needs a UserIdentity if WasUserDropped: the KeySalt of the dropped user, and a position after its drop.
 	CreateUser *User `json:",omitempty"`
 	// AlterUser keeps the password if PasswordHash is empty. It merges Rights; an empty right revokes.
 	AlterUser *User `json:",omitempty"`

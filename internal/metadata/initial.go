@@ -44,6 +44,8 @@ func NewState(clusterID string, members []Member, tables []Table, users []User) 
 		if err := state.createUser(&users[i]); err != nil {
 			return nil, err
 		}
+		// No user precedes it, and the caller may yet lower the cluster version.
+		state.FindUser(users[i].Name).UserIdentity = UserIdentity{}
 	}
 	return state, nil
 }
@@ -82,6 +84,7 @@ func NewRecoveredState(
 	state.DroppedTables = previous.DroppedTables
 	state.Scopes = previous.Scopes
 	state.Users = previous.Users
+	state.DroppedUsers = previous.DroppedUsers
 	state.PasswordResets = previous.PasswordResets // A directory that is recovered in place may still hold one.
 	state.LastDictionary = previous.LastDictionary
 	// A log that is recovered in place keeps its frames, and the sequence must not fall along it.

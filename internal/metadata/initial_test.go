@@ -15,7 +15,7 @@ import (
 var (
 	// carriedFields describe the data, and keep their values.
 	carriedFields = strings.Fields(`Tables NextTable DroppedTables LastDictionary Scopes Users PasswordResets UpgradeEpoch
-		FormerLeaders Losses`)
+		DroppedUsers FormerLeaders Losses`)
 	// continuedFields follow from the old values. Each has a test of its own.
 	continuedFields = strings.Fields(`CatalogChangeCount Epoch History EarlierSkipEpochs`)
 	// resetFields are those of a new cluster. They describe members, processes and secrets, or the caller sets them, or it

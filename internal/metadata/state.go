@@ -59,6 +59,8 @@ type State struct {
 	Scopes []NamedScope
 	// Users is ascending in Name once a user has been created at cluster version 5.
 	Users []User
+	// DroppedUsers holds the last users that were dropped at api.ClusterVersion6 or later, in order, one for each name.
+	DroppedUsers []DroppedUser `json:",omitempty"`
 	// TokenKey is the secret of the routers' login tokens in api.ClusterVersion5, or empty. It stays on the members: see
 	// OmitTokenKey. From api.ClusterVersion6 on, SigningKeys replaces it, and has at most one key for each member.
 	TokenKey    string       `json:",omitempty"`
@@ -194,6 +196,7 @@ type User struct {
 	OldPasswordHash string `json:",omitempty"`
 	// Rights maps a table name, or "*" for every table, to "read", "write" or "admin".
 	Rights map[string]string
+	UserIdentity
 }
 
 // EpochStart says that Epoch's entries start at FirstIndex, which is its fork plus one.

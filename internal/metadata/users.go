@@ -85,7 +85,11 @@ func (s *State) createUser(user *User) error {
 	if err := validateCreation("user", user.Name, s.FindUser(user.Name) != nil, len(s.Users), limit); err != nil {
 		return err
 	}
-	s.Users = append(s.Users, User{Name: user.Name})
+	identity, err := s.newUserIdentity(user)
+	if err != nil {
+		return err
+	}
+	s.Users = append(s.Users, User{Name: user.Name, UserIdentity: identity})
 	if isVersion5 {
 		s.SortUsers()
 	}
@@ -139,7 +143,8 @@ func (s *State) resetPassword(reset *User) error {
 }
 
 func (s *State) dropUser(name string) error {
-	return s.changeUser(name, func(*User) error {
+	return s.changeUser(name, func(user *User) error {
+		s.recordUserDrop(user)
 		s.Users = slices.DeleteFunc(s.Users, func(u User) bool { return u.Name == name })
 		return nil
 	})

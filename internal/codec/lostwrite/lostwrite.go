@@ -207,6 +207,12 @@ func DecodeID(value []byte) (index uint64, isUnused bool, err error) {
 	return index, isUnused && err == nil, err
 }
 
+// DecodeLostIndex returns the index of the lost write from the value of an ID row or a resubmission row.
+func DecodeLostIndex(value []byte) (index uint64, isValid bool) {
+	index = readIndex(wire.NewReader(value))
+	return index, index != 0
+}
+
 func readIndex(reader *wire.Reader) uint64 {
 	if reader.Byte() != formatVersion {
 		reader.Fail()

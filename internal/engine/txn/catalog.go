@@ -27,6 +27,8 @@ type catalog struct {
 	// flaggedTables holds those of lostWriteTables that flag unused IDs, and flaggedEpochs their epochs.
 	flaggedTables []api.TableID
 	flaggedEpochs map[api.TableID]uint64
+	// lostWriteEpochs holds the epoch of the list of each loss record and each fence.
+	lostWriteEpochs map[api.TableID]uint64
 	// indexSets holds the table.indexes that are not nil.
 	indexSets map[api.TableID]*evaluate.IndexSet
 	// predecessors holds those of all indexes.

@@ -29,7 +29,7 @@ type catalogChecks struct {
 func (c *catalogChecks) evaluate(current *catalog, r *prefetchedRequest) {
 	c.catalog, c.accessError = current, auth.CheckRequest(current.state, r.Request)
 	if c.accessError == nil {
-		c.accessError = r.CheckClusterVersion(current.state.GetClusterVersion())
+		c.accessError = cmp.Or(r.CheckClusterVersion(current.state.GetClusterVersion()), r.checkOwner(current))
 	}
 	if r.Kind == api.KindWrite {
 		c.fenceError, c.tableError = c.resolveTables(r)

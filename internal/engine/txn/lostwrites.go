@@ -22,8 +22,9 @@ type lostRow struct {
 
 // addLosses completes the catalog after its tables.
 func (c *catalog) addLosses() {
-	c.flaggedEpochs = map[api.TableID]uint64{}
+	c.flaggedEpochs, c.lostWriteEpochs = map[api.TableID]uint64{}, map[api.TableID]uint64{}
 	for _, loss := range c.state.ListPossibleLosses() {
+		c.addLostWriteEpoch(loss.Epoch)
 		if definition := c.state.FindLostWriteTable(loss.Epoch); definition != nil && len(loss.Gateways) > 0 {
 			c.lostWriteTables = append(c.lostWriteTables, definition.ID)
 		}
@@ -39,6 +40,13 @@ func (c *catalog) addLosses() {
 			c.logged.Resubmittable = append(c.logged.Resubmittable, c.state.ListUnverifiedTables(&c.state.Fences[i])...)
 		}
 		c.addFlaggedTable(c.state.Fences[i].Epoch)
+		c.addLostWriteEpoch(c.state.Fences[i].Epoch)
+	}
+}
+
+func (c *catalog) addLostWriteEpoch(epoch uint64) {
+	if definition := c.state.FindLostWriteTable(epoch); definition != nil {
+		c.lostWriteEpochs[definition.ID] = epoch
 	}
 }
 
@@ -76,6 +84,9 @@ func (s *Sequencer) readLostRow(r *prefetchedRequest, table api.TableID, kind by
 		}
 	}
 	s.readKey(&key, name)
+	if s.catalog.isOfFormerOwner(table, key.Value.Data, r.owner) {
+		return storedvalue.Value{}
+	}
 	return key.Value
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -62,7 +63,8 @@ type prefetchedRequest struct {
 
 	// keys has one element per operation, or one for a read.
 	keys []evaluate.Key
-	// key is Request.DeriveKey, and keyHash its hash.
+	// owner has chosen the ID. key is their deriveSaltedKey, and keyHash its hash.
+	owner   metadata.UserIdentity
 	key     api.RequestID
 	keyHash uint64
 	// pending has the entry of a write, which the evaluation of transaction completes.
@@ -111,7 +113,8 @@ type query struct {
 func (r *prefetchedRequest) planReads(c *catalog) {
 	r.record = absentRecord
 	if r.ID != (api.RequestID{}) {
-		r.key = r.DeriveKey()
+		r.owner = c.state.FindUserIdentity(r.GetIDOwner())
+		r.key = deriveSaltedKey(r.Request, r.owner)
 		r.needsRecord = true
 	}
 	if r.Kind != api.KindGet {

@@ -76,14 +76,14 @@ func (r *prefetchedRequest) isReport(c *catalog) bool {
 	return len(c.flaggedTables) > 0 && len(r.Operations) > 0 && slices.Contains(c.flaggedTables, r.keys[0].Table)
 }
 
-// deriveReportedKey returns the api.Request.DeriveKey of the ID that rowKey lists, or zero for another kind of row.
-func deriveReportedKey(rowKey []byte) api.RequestID {
+// deriveReportedKey returns the request key of the ID that rowKey lists, or zero for another kind of row.
+func (c *catalog) deriveReportedKey(rowKey []byte) (api.RequestID, metadata.UserIdentity) {
 	key, isValid := metadata.DecodeLostKey(rowKey)
 	if !isValid || key.Kind != metadata.LostKindID {
-		return api.RequestID{}
+		return api.RequestID{}, metadata.UserIdentity{}
 	}
-	request := api.Request{ID: api.RequestID(rowKey[1:]), User: key.User}
-	return request.DeriveKey()
+	owner := c.state.FindUserIdentity(key.User)
+	return deriveSaltedKey(&api.Request{ID: api.RequestID(rowKey[1:]), User: key.User}, owner), owner
 }
 
 // reportedID holds the prefetched reads of one ID row of a report.
@@ -102,7 +102,7 @@ func (p *prefetcher) readReportedIDs(r *prefetchedRequest) error {
 	r.reportedIDs = map[api.RequestID]reportedID{}
 	for i := range r.Operations {
 		put := &r.Operations[i]
-		key := deriveReportedKey(put.Key)
+		key, _ := r.batch.catalog.deriveReportedKey(put.Key)
 		if key == (api.RequestID{}) {
 			continue
 		}
@@ -127,7 +127,8 @@ func (s *Sequencer) flagReportedIDs(r *prefetchedRequest) {
 	}
 	for i := range r.pending.entry.Writes {
 		write := &r.pending.entry.Writes[i]
-		epoch, key := s.catalog.flaggedEpochs[write.Table], deriveReportedKey(write.Key)
+		epoch := s.catalog.flaggedEpochs[write.Table]
+		key, owner := s.catalog.deriveReportedKey(write.Key)
 		reported, isRead := r.reportedIDs[key]
 		index, _, err := lostwrite.DecodeID(write.Value)
 		if epoch == 0 || !isRead || err != nil {
@@ -135,7 +136,15 @@ func (s *Sequencer) flagReportedIDs(r *prefetchedRequest) {
 		}
 		replaced := evaluate.Key{Hash: r.pending.hashes[i], Table: write.Table, Value: reported.row}
 		s.readKey(&replaced, write.Key)
+		if s.catalog.isOfFormerOwner(write.Table, write.Value, owner) {
+			// The row may list a write of the present user with the same ID. A former user's needs no flag.
+			if replaced.Value.Found {
+				write.Value = replaced.Value.Data
+			}
+			continue
+		}
 		_, isFlagged, _ := lostwrite.DecodeID(replaced.Value.Data)
+		isFlagged = isFlagged && !s.catalog.isOfFormerOwner(write.Table, replaced.Value.Data, owner)
 		if isFlagged || s.isRefusedByFence(epoch, reported.operations) ||
 			(r.unrecordedIDs[key] && s.hasNoOutcomeSince(key, api.Position{Epoch: epoch, Index: index})) {
 			write.Value = lostwrite.EncodeUnusedID(index)

@@ -101,10 +101,15 @@ func (c *call) attemptCreation(state *metadata.State, command metadata.Command) 
 
 // findReplacementPosition returns the metadata.Table.ReplacesAfter of a new table called name.
 func (c *call) findReplacementPosition(state *metadata.State, name string) (api.Position, error) {
-	switch {
-	case !state.WasTableDropped(name):
+	if !state.WasTableDropped(name) {
 		return api.Position{}, nil
-	case state.Leader == api.NoNode:
+	}
+	return c.fetchPositionAfter(state)
+}
+
+// fetchPositionAfter returns a position after which the log has no write that a drop in state forbids.
+func (c *call) fetchPositionAfter(state *metadata.State) (api.Position, error) {
+	if state.Leader == api.NoNode {
 		return api.Position{Epoch: state.Epoch}, nil // The next leader's first entry has the drop.
 	}
 	response, err := c.Execute(c.ctx, &api.Request{Kind: api.KindPosition})

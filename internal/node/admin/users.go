@@ -71,9 +71,30 @@ func (c *call) createUser(definition userArgument) (api.CatalogChange, error) {
 	case len(c.GetState().Users) == 0 && user.Rights[auth.AllTables] != auth.Admin.String():
 		err = fmt.Errorf("the first user ends anonymous access, so it needs the admin right on %q", auth.AllTables)
 	default:
-		return c.commitCommand(user.Name, metadata.Command{CreateUser: user})
+		return c.commitUserCreation(*user)
 	}
 	return api.CatalogChange{}, err
+}
+
+// commitUserCreation prepares the command again after each drop of the name that overtakes it.
+func (c *call) commitUserCreation(user metadata.User) (change api.CatalogChange, err error) {
+	for {
+		state, created := c.GetState(), user
+		if state.FindUser(user.Name) == nil && state.WasUserDropped(user.Name) {
+			created.KeySalt = state.FindUserIdentity(user.Name).KeySalt
+			if created.CreatedAfter, err = c.fetchPositionAfter(state); err != nil {
+				return change, err
+			}
+		}
+		change, err = c.commitCommand(user.Name, metadata.Command{CreateUser: &created})
+		// The control group returns only the text of an error.
+		if err == nil || err.Error() != metadata.ErrMissedUserDrop.Error() {
+			return change, err
+		}
+		if c.GetState().Version == state.Version {
+			return change, api.Errorf(api.CodeRefused, "%v", err).WithReason(api.ErrorBehind)
+		}
+	}
 }
 
 func (c *call) alterUser(definition userArgument) (api.CatalogChange, error) {

@@ -41,14 +41,14 @@ func ListWrites(ctx context.Context, reader Reader, user string, query lostlist.
 	count, size := 0, 0
 	list.Next, err = t.scanWrites(query.Cursor, func(write *storedWrite) bool {
 		switch {
-		case !isVisible(write.user):
+		case !isVisible(write.user), !isAdministrator && t.isOfFormerUser(write):
 		case write.err != nil:
 			list.Gaps = append(list.Gaps, fmt.Sprintf("the write at %v is not listed: %v", write.position, write.err))
 		case !t.mayRead(user, write):
 			list.Gaps = append(list.Gaps, fmt.Sprintf("the write at %v is not listed: user %q may not read all its tables",
 				write.position, user))
 		default:
-			list.Writes = append(list.Writes, describeWrite(write, resubmitted))
+			list.Writes = append(list.Writes, describeWrite(write, t.findMark(write, resubmitted)))
 		}
 		count = count + 1
 		size = size + write.size
@@ -58,7 +58,7 @@ func ListWrites(ctx context.Context, reader Reader, user string, query lostlist.
 	return list, err
 }
 
-// mayRead reports whether user has the read right on the very tables of write. A user's name can have had another owner.
+// mayRead reports whether user has the read right on the very tables of write.
 func (t *table) mayRead(user string, write *storedWrite) bool {
 	if auth.Authorize(t.state, user, auth.Read, auth.AllTables) == nil {
 		return true
@@ -71,7 +71,7 @@ func (t *table) mayRead(user string, write *storedWrite) bool {
 	return true
 }
 
-func describeWrite(write *storedWrite, resubmitted *resubmissions) lostlist.Write {
+func describeWrite(write *storedWrite, repeated *resubmission) lostlist.Write {
 	described := lostlist.Write{
 		Position: write.position, Time: write.UnixMillis, User: write.user, ID: write.IDText,
 		Scope: string(write.Scope), Rule: write.Rule, Operations: []lostlist.Operation{}, Abridged: write.IsAbridged,
@@ -83,7 +83,7 @@ func describeWrite(write *storedWrite, resubmitted *resubmissions) lostlist.Writ
 		}
 		described.Operations = append(described.Operations, operation)
 	}
-	if repeated := resubmitted.byKey[string(write.encodeResubmissionKey())]; repeated != nil {
+	if repeated != nil {
 		described.ResubmittedAt = repeated.position
 	}
 	return described

@@ -34,3 +34,23 @@ func TestGapOfASharedRouterNamesNoUser(t *testing.T) {
 		require.Regexp(t, "^a router has not reported", list.Gaps[0], user)
 	}
 }
+
+// F927.
+func TestRecreatedUserNeitherSeesNorResubmitsTheFormerOnesWrites(t *testing.T) {
+	c := newModelCluster()
+	c.reportWrite(afterIndex+1, "app", true, newOperation(api.OpPut, 0, 1))
+	c.reportWrite(afterIndex+2, "app", true, newOperation(api.OpPut, 1, 2))
+	c.last = api.Position{Epoch: 2, Index: afterIndex}
+	identity := metadata.UserIdentity{KeySalt: 1, CreatedAfter: api.Position{Epoch: 1, Index: afterIndex + 1}}
+	c.state.Users = []metadata.User{
+		{Name: "app", Rights: writeRights, UserIdentity: identity}, {Name: "root", Rights: map[string]string{"*": "admin"}},
+	}
+	for user, expectedCount := range map[string]int{"app": 1, "root": 2} {
+		list, err := ListWrites(t.Context(), c, user, lostlist.Query{Epoch: 1})
+		require.NoError(t, err)
+		require.Len(t, list.Writes, expectedCount, user)
+		require.EqualValues(t, afterIndex+2, list.Writes[expectedCount-1].Position.Index)
+	}
+	require.Contains(t, c.resubmitAll(t)[0].Reason, `user "app" was dropped`)
+	require.Equal(t, [keyCount]string{"", "2000"}, c.listValues())
+}

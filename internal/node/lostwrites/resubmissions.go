@@ -35,6 +35,15 @@ func (w *storedWrite) encodeResubmissionKey() []byte {
 	return metadata.EncodeLostIDKey(metadata.LostKindResubmission, w.ID, w.user)
 }
 
+// findMark returns the resubmission of write, or nil. A later user with the same name may have used the same ID.
+func (t *table) findMark(write *storedWrite, all *resubmissions) *resubmission {
+	mark := all.byKey[string(write.encodeResubmissionKey())]
+	if mark != nil && t.isOfFormerUser(write) && mark.lostPosition != write.position {
+		return nil
+	}
+	return mark
+}
+
 func (t *table) readResubmissions() (*resubmissions, error) {
 	all := &resubmissions{t.loss.Epoch, map[string]*resubmission{}, map[api.Position]*resubmission{}}
 	return all, t.scanRows([]byte{metadata.LostKindResubmission}, func(_ *metadata.LostKey, row *api.Row) bool {

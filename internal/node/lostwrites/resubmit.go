@@ -145,11 +145,13 @@ func (r *resubmitter) findCommitted(t *task) error {
 	if t.write.ID == (api.RequestID{}) {
 		return nil
 	}
-	key := t.write.encodeResubmissionKey()
-	if known := r.resubmitted.byKey[string(key)]; known != nil {
+	if known := r.findMark(t.write, r.resubmitted); known != nil {
 		t.state = lostlist.ResultCommitted
 		t.position = known.position
 		return nil
+	}
+	if r.isOfFormerUser(t.write) {
+		return newSkipError("user %q was dropped, and its name belongs to another", t.write.user)
 	}
 	outcome, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindOutcome, ID: t.write.ID, User: t.write.user})
 	if err != nil || outcome.Outcome == api.OutcomeLost {

@@ -195,6 +195,11 @@ func decodeReportedRecord(data []byte) (lostwrite.Record, error) {
 	return record, nil
 }
 
+// isOfFormerUser reports whether the name of write's user has passed to another.
+func (t *table) isOfFormerUser(write *storedWrite) bool {
+	return t.state.FindUserIdentity(write.user).Follows(write.position)
+}
+
 // findTable returns the table that write's operation at offset has used, or nil if that was dropped. A written one must
 // be in the loss record, and so have tombstones.
 func (t *table) findTable(write *storedWrite, offset int) *metadata.Table {
