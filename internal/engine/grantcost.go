@@ -36,17 +36,6 @@ func (m *confirmationMeter) updateDelay(now host.Time, view *metadata.View) time
 	return max(m.slowest[0], m.slowest[1])
 }
 
-// estimateMirrorDelay returns the shortest round trip to a possible mirror. It omits queues, which are mostly those of
-// the log's connection: a mirror does not use that one.
-func (l *leader) estimateMirrorDelay() (delay time.Duration) {
-	for _, node := range l.mirrors.candidates {
-		if roundTrip := l.engine.sender.GetBaseRoundTrip(node); roundTrip > 0 && (delay == 0 || roundTrip < delay) {
-			delay = roundTrip
-		}
-	}
-	return delay
-}
-
 // needsMirrorForClient is commit.Tracker.NeedsMirror.
 func needsMirrorForClient(client commit.Client) bool {
 	s, isStream := client.(*stream)

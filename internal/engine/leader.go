@@ -344,7 +344,8 @@ func (l *leader) runPeriodicChecks(now host.Time) {
 		e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: e.view.State.Epoch, MarkCaughtUp: &command})
 	}
 	l.proposeSentScopes(now)
-	l.tracker.MirrorDelay = l.estimateMirrorDelay()
+	l.tracker.MirrorDelay = l.reviewMirrorDelay()
+	l.advanceMirrorCopies(now)
 	l.checkOutage(now)
 	l.handOverIfStalled(now)
 }

@@ -24,7 +24,7 @@ import (
 //
 // The control state then records the mirror in place of that gateway, so fences, reports and loss checks treat it like
 // any gateway that has acknowledged a write. The writes start at the gateway, because only it has the text of their IDs.
-// It also resends them, so the leader stores none. A receipt at or below the safe index takes no part in this.
+// It also resends them until they are confirmed, and mirror_copies.go takes over from there. A receipt at or below the safe index takes no part in this.
 // See journal/bugs/f297-incomplete-list.md.
 
 const (
@@ -34,6 +34,8 @@ const (
 	mirrorPenalty = 10 * time.Second
 	// maxMirrorSilence is four of an idle gateway's probe intervals.
 	maxMirrorSilence = time.Second
+	// minMirrorGain keeps the noise of short round trips from changing the mirror.
+	minMirrorGain = time.Millisecond
 	// smallMirrorBytes is a size of whole records that a link of 100 kB/s carries within mirrorTimeout. A message with
 	// more takes host.ConnectionBulkReply, because it would delay the replies to the mirror's own clients. See
 	// journal/bugs/f387-mirror-on-slow-links.md.
@@ -47,8 +49,13 @@ type mirrorSelector struct {
 	colocated       api.NodeSet
 	hasOtherMachine bool
 	// candidates holds the other data nodes in order of preference.
-	candidates  []api.NodeID
+	candidates []api.NodeID
+	// nearGroup, unless it is empty, is preferred for its short round trip.
+	nearGroup   string
 	penaltyEnds [api.MaxMembers]host.Time
+	// lateSince is when the last message was sent that a mirror has answered late.
+	lateSince host.Time
+	transfer  mirrorTransfer
 }
 
 // streamMirror is the progress of one stream's writes.
@@ -61,13 +68,17 @@ type streamMirror struct {
 	// reply has said so.
 	sentSequence, retainedSequence uint64
 	retainer                       *recipient
+	// forwarded holds the writes of the batch forwardedSequence until that is answered. They include those of each earlier
+	// batch whose receipts still wait.
+	forwarded         []forward.RetainedWrite
+	forwardedSequence uint64
 	// unansweredSince is when target was first sent this stream's writes after its last answer to them, or 0. Its answers
 	// to other streams prove nothing, because their small messages pass a large one.
 	target          api.NodeID
 	unansweredSince host.Time
 }
 
-// setState prefers the leader's group, which is nearest, and avoids a node that is about to be removed.
+// setState prefers another group, which outlasts the loss of the leader's, and avoids a node that is about to be removed.
 func (m *mirrorSelector) setState(state *metadata.State) {
 	m.colocated = state.GetColocatedNodes(state.Leader)
 	if m.hasOtherMachine = state.GetVotingReplicas()&^m.colocated != 0; !m.hasOtherMachine {
@@ -76,15 +87,40 @@ func (m *mirrorSelector) setState(state *metadata.State) {
 	getRank := func(node api.NodeID) int {
 		switch member := state.GetMember(node); {
 		case member.Leaving:
+			return 3
+		case member.Group == m.nearGroup:
+			return 0
+		case member.Group == state.GetMember(state.Leader).Group:
 			return 2
-		case member.Group != state.GetMember(state.Leader).Group:
-			return 1
 		}
-		return 0
+		return 1
 	}
 	m.candidates = slices.SortedStableFunc((state.GetVotingReplicas() &^ m.colocated).All(), func(a, b api.NodeID) int {
 		return cmp.Compare(getRank(a), getRank(b))
 	})
+}
+
+// reviewMirrorDelay returns the round trip to the preferred mirror, and prefers another group if that halves it. The
+// leader's own group counts only with trust_clocks, whose purpose is that no write waits for a distant one. The round trips
+// omit queues, which are mostly those of the log's connection: a mirror does not use that one.
+func (l *leader) reviewMirrorDelay() (delay time.Duration) {
+	m, view := &l.mirrors, &l.engine.view
+	nearGroup, ownGroup := m.nearGroup, view.State.GetMember(view.Self).Group
+	for _, node := range m.candidates {
+		roundTrip, member := l.engine.sender.GetBaseRoundTrip(node), view.State.GetMember(node)
+		switch {
+		case roundTrip == 0 || member == nil:
+		case delay == 0:
+			delay = roundTrip
+		case 2*roundTrip+minMirrorGain < delay && !member.Leaving && (member.Group != ownGroup || view.IsConfirmedByTwoClocks):
+			delay, nearGroup = roundTrip, member.Group
+		}
+	}
+	if nearGroup != m.nearGroup {
+		m.nearGroup = nearGroup
+		m.setState(view.State)
+	}
+	return delay
 }
 
 // penalizeLateTarget precedes each selection for the stream of progress. The penalty counts from the timeout, because
@@ -92,20 +128,21 @@ func (m *mirrorSelector) setState(state *metadata.State) {
 func (m *mirrorSelector) penalizeLateTarget(now host.Time, progress *streamMirror) {
 	if since := progress.unansweredSince; since != 0 && now-since >= mirrorTimeout {
 		m.penaltyEnds[progress.target] = max(m.penaltyEnds[progress.target], since+mirrorTimeout+mirrorPenalty)
-		progress.unansweredSince = 0
+		m.lateSince, progress.unansweredSince = max(m.lateSince, since), 0
 	}
 }
 
 // selectMirror returns the stream of the first candidate without a penalty, or else of the one whose penalty ends
-// first. It returns nil if no candidate's gateway reaches the leader.
+// first. A group can fail as a whole, so it prefers one that has been heard since lateSince. It returns nil if no
+// candidate's gateway reaches the leader.
 func (m *mirrorSelector) selectMirror(now host.Time, streams *streamSet) (selected *stream) {
 	for _, node := range m.candidates {
 		s := streams.byGateway[gatewayKey{node: node}]
 		switch {
 		case s == nil || now-s.receivedAt > maxMirrorSilence:
-		case now >= m.penaltyEnds[node]:
+		case now >= m.penaltyEnds[node] && s.receivedAt > m.lateSince:
 			return s
-		case selected == nil || m.penaltyEnds[node] < m.penaltyEnds[selected.node]:
+		case selected == nil || max(m.penaltyEnds[node], now) < m.penaltyEnds[selected.node]:
 			selected = s
 		}
 	}
@@ -165,9 +202,18 @@ func (l *leader) forwardMirroredWrites(now host.Time, s *stream, batch *forward.
 	if mirror == nil || s.mirror.receiptIndex <= l.grants.GetReleasedIndex() {
 		return
 	}
-	if s.mirror.unansweredSince == 0 || s.mirror.target != mirror.node {
-		s.mirror.target, s.mirror.unansweredSince = mirror.node, now
+	l.sendToMirror(now, mirror, &s.mirror, &forward.Mirror{
+		Stream: batch.Stream, Node: s.node, Sequence: batch.Sequence, Writes: writes,
+	})
+	s.mirror.forwarded, s.mirror.forwardedSequence = cloneRetainedWrites(writes), batch.Sequence
+}
+
+// sendToMirror completes message, and abridges some of its writes in place.
+func (l *leader) sendToMirror(now host.Time, mirror *stream, progress *streamMirror, message *forward.Mirror) {
+	if progress.unansweredSince == 0 || progress.target != mirror.node {
+		progress.target, progress.unansweredSince = mirror.node, now
 	}
+	writes := message.Writes
 	replicatedIndex, isLinkScarce := l.findReplicatedIndex(), l.engine.sender.IsLinkScarce()
 	valueBytes, valueLimit := 0, l.mirrors.getValueLimit(now)
 	for i := range writes {
@@ -183,10 +229,8 @@ func (l *leader) forwardMirroredWrites(now host.Time, s *stream, batch *forward.
 	if valueBytes > smallMirrorBytes {
 		connection = host.ConnectionBulkReply
 	}
-	l.engine.host.Send(mirror.node, connection, forward.EncodeMirror(&forward.Mirror{
-		Stream: batch.Stream, Node: s.node, Sequence: batch.Sequence, Epoch: l.batcher.epoch,
-		SafeIndex: l.grants.GetReleasedIndex(), ReplicatedIndex: replicatedIndex, Writes: writes,
-	}))
+	message.Epoch, message.SafeIndex, message.ReplicatedIndex = l.batcher.epoch, l.grants.GetReleasedIndex(), replicatedIndex
+	l.engine.host.Send(mirror.node, connection, forward.EncodeMirror(message))
 }
 
 // receiveMirrorAnswer accepts the answer of any node, also one that is no longer the mirror.
@@ -195,6 +239,11 @@ func (e *Engine) receiveMirrorAnswer(from api.NodeID, payload []byte) error {
 	l := e.leader
 	if err != nil || l == nil || answer.Epoch != l.batcher.epoch {
 		return err
+	}
+	retainer := describeGateway(from, forward.StreamID{Run: answer.MirrorRun}, "", e.view.State)
+	if answer.Stream == (forward.StreamID{}) {
+		l.receiveTransferAnswer(e.host.Now(), from, retainer, answer.Sequence)
+		return nil
 	}
 	s := l.streams.byGateway[newGatewayKey(answer.Node, answer.Stream)]
 	if s == nil || s.reply.Stream != answer.Stream {
@@ -207,8 +256,11 @@ func (e *Engine) receiveMirrorAnswer(from api.NodeID, payload []byte) error {
 		return nil
 	}
 	e.host.CountEvent("writes_mirrored")
-	retainer := describeGateway(from, forward.StreamID{Run: answer.MirrorRun}, "", e.view.State)
-	s.mirror.retainer = l.recipients.requireRecipient(e.host.Now(), retainer, s.mirror.receiptIndex)
+	s.mirror.retainer = l.recipients.requireMirror(e.host.Now(), retainer, s.mirror.receiptIndex)
+	l.mirrors.transfer.addCopies(s.mirror.retainer, s.mirror.forwarded)
+	if answer.Sequence >= s.mirror.forwardedSequence {
+		s.mirror.forwarded = nil
+	}
 	s.mirror.retainedSequence = answer.Sequence
 	s.markReady()
 	return nil
@@ -227,7 +279,7 @@ func (l *leader) confirmMirroredWrites(now host.Time, s *stream) {
 	}
 	isSafe := m.receiptIndex <= l.grants.GetReleasedIndex()
 	if isSafe {
-		m.retainedSequence = m.sentSequence
+		m.retainedSequence, m.forwarded = m.sentSequence, nil
 	}
 	if isSafe || (m.retainer != nil && m.retainer.isRecorded) {
 		*confirmed, m.retainer = m.retainedSequence, nil

@@ -46,6 +46,7 @@ type recipient struct {
 	lastIndex  uint64
 	neededAt   host.Time
 	isRecorded bool
+	mirrored   mirroredWrites
 }
 
 // unrecordedReceipts holds the receipts of one stream that wait for their gateway to be recorded.
@@ -111,7 +112,8 @@ func (set *recipientSet) advance(now host.Time, safeIndex uint64) {
 	if now >= set.expiresAt {
 		set.expiresAt = now + recipientIdleTimeout/10
 		set.list = slices.DeleteFunc(set.list, func(r *recipient) bool {
-			isIdle := r.lastIndex <= safeIndex && now-r.neededAt >= recipientIdleTimeout
+			isIdle := max(r.lastIndex, r.mirrored.lastIndex) <= safeIndex && r.mirrored.copies.Len() == 0 &&
+				now-r.neededAt >= recipientIdleTimeout
 			if isIdle {
 				delete(set.byID, r.GatewayID)
 				if set.userCounts[r.User]--; set.userCounts[r.User] == 0 {
@@ -168,7 +170,7 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 	if s.reply.Retention.NeedsMirror {
 		s.mirror.receiptIndex = max(s.mirror.receiptIndex, lastIndex)
 		if mirror := l.mirrors.selectMirror(now, &l.streams); mirror != nil {
-			l.recipients.requireRecipient(now, mirror.describeGateway(state), lastIndex)
+			l.recipients.requireMirror(now, mirror.describeGateway(state), lastIndex)
 		}
 		return
 	}

@@ -41,6 +41,8 @@ var mutations = []mutation{
 	forceCondition("receipt_awaits_mirror", "gateway/receipts.go", "!batch.Retention.NeedsMirror"),
 	{"receipt_awaits_mirror_record", "engine/mirror.go", "m.retainer != nil && m.retainer.isRecorded", "m.retainer != nil"},
 	disableCondition("mirror_is_in_current_epoch", "gateway/retention.go", "g.view.State.Epoch != message.Epoch"),
+	{"mirror_is_in_another_group", "engine/mirror.go", "return 2\n", "return 0\n"},
+	forceCondition("ended_mirror_is_replaced", "engine/mirror_copies.go", "l.isMirrorRunning(now, r)"),
 	disableCondition("silent_mirror_is_replaced", "engine/mirror.go", "now-since >= mirrorTimeout"),
 	{"late_mirror_counts_per_stream", "engine/mirror.go", "s.mirror.unansweredSince = 0", "for _, other := range l.streams.byGateway { other.mirror.unansweredSince = 0 }"},
 	disableCondition("late_mirror_limits_values", "engine/mirror.go", "now < slices.Max(m.penaltyEnds[:])"),

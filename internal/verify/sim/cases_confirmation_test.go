@@ -119,11 +119,14 @@ func TestPipelinedWritesUnderATableGrantWaitForOneRound(t *testing.T) {
 	config.groupDelay = distantRoundTrip / 2
 	s := startScenario(t, config)
 	s.openTableGrant("async")
+	heal := s.confineLog("a1")
+	s.commitUnsafeWrite("a2", "recorded", "1") // The control state then names that gateway.
+	heal()
 	s.runFor(200 * time.Millisecond)
 	session := new(gateway.Session)
 	var calls []*call
 	for range 50 {
-		calls = append(calls, s.submit(s.findNode("a1"), session, newWrite("async", newIncrement("events", "k")), nil))
+		calls = append(calls, s.submit(s.findNode("a2"), session, newWrite("async", newIncrement("events", "k")), nil)) // It needs no mirror.
 		s.runFor(distantRoundTrip / 5)
 	}
 	for _, write := range calls {

@@ -25,10 +25,14 @@ func startDistantScenario(t *testing.T, trustsClocks bool) *scenario {
 
 // measureMedianLatency commits a second's writes to bookings, one after the other.
 func (s *scenario) measureMedianLatency(scopeName string) time.Duration {
+	return s.measureLatencyThrough(s.findLeader().name, scopeName)
+}
+
+func (s *scenario) measureLatencyThrough(gateway, scopeName string) time.Duration {
 	var latencies []time.Duration
 	for start := s.now; s.now-start < time.Second; s.runFor(20 * time.Millisecond) {
 		sentAt := s.now
-		s.commitWrite(scopeName, newPut("bookings", fmt.Sprint(len(latencies)), "1"))
+		s.requireSuccess(s.startCall(gateway, newWrite(scopeName, newPut("bookings", fmt.Sprint(len(latencies)), "1"))))
 		latencies = append(latencies, s.now-sentAt)
 	}
 	slices.Sort(latencies)
@@ -89,7 +93,9 @@ func TestWeakScopeGetsAGrantWhileADistantMajorityIsSlow(t *testing.T) {
 			forEachWeakScope(t, func(t *testing.T, scopeName string) {
 				s := startDistantScenario(t, false)
 				heal := injectFault(s)
-				require.Less(t, s.measureMedianLatency(scopeName), groupRoundTrip*3/2)
+				require.Less(t, s.measureLatencyThrough("a2", scopeName), groupRoundTrip*3/2)
+				// The leader's own clients also wait for the mirror in another group.
+				require.Less(t, s.measureMedianLatency(scopeName), groupRoundTrip*5/2)
 				require.True(t, s.hasTableGrant())
 
 				heal()

@@ -15,15 +15,15 @@ func TestLossCheckAfterACrashOfTheLeaderAwaitsTheMirror(t *testing.T) {
 			s := newScenario(t, threeByThree)
 			s.confineLog("a1")
 			s.commitUnsafeWrite("a1", "k", "1")
-			require.Equal(t, []string{"a2"}, s.listRecordedNodes())
+			require.Equal(t, []string{"b1"}, s.listRecordedNodes())
 			s.killNodes("a1")
 			s.network.removeAllFaults()
 			switch mirrorFault {
 			case "partition":
-				s.isolateNodes("a2")
+				s.isolateNodes("b1")
 			case "clean stop":
-				s.findNode("a2").stopCleanly()
-				s.startNodes("a2")
+				s.findNode("b1").stopCleanly()
+				s.startNodes("b1")
 			}
 			s.waitForLeader(2)
 			s.startNodes("a1")

@@ -49,8 +49,12 @@ func TestLostWriteOfTheLeadersOwnClientIsListed(t *testing.T) {
 				s := startScenario(t, config)
 				s.confineLog("a1")
 				write, _ := s.commitUnsafeWrite("a1", "own", "1")
-				s.commitUnsafeWrite("a2", "forwarded", "1")
-				require.Equal(t, []string{"a2"}, s.listRecordedNodes())
+				mirror := "b1"
+				if topology.groupCount == 1 {
+					mirror = "a2"
+				}
+				s.commitUnsafeWrite(mirror, "forwarded", "1")
+				require.Equal(t, []string{mirror}, s.listRecordedNodes())
 				s.destroyLeader()
 				s.requireCompleteList(s.declareLeaderLost(), "own", "forwarded")
 				s.requireOutcome(api.OutcomeLost, api.KindOutcome, write)
@@ -69,10 +73,10 @@ func TestRollbackOfTheOnlyHolderAndGatewayLeavesALossRecord(t *testing.T) {
 
 func TestWeakWritesContinueAfterAFailureOfTheMirror(t *testing.T) {
 	failures := map[string]func(s *scenario){
-		"crash":        func(s *scenario) { s.killNodes("a2") },
-		"lost_writes":  func(s *scenario) { s.blockDelivery("a2", host.ChannelReply) },
-		"whole_group":  func(s *scenario) { s.killNodes("a2,a3") },
-		"fast_restart": func(s *scenario) { s.killNodes("a2"); s.startNodes("a2") },
+		"crash":        func(s *scenario) { s.killNodes("b1") },
+		"lost_writes":  func(s *scenario) { s.blockDelivery("b1", host.ChannelReply) },
+		"whole_group":  func(s *scenario) { s.killNodes("b1,b2,b3") },
+		"fast_restart": func(s *scenario) { s.killNodes("b1"); s.startNodes("b1") },
 	}
 	for name, injectFailure := range failures {
 		t.Run(name, func(t *testing.T) {
@@ -86,11 +90,9 @@ func TestWeakWritesContinueAfterAFailureOfTheMirror(t *testing.T) {
 			resumedAt := s.now
 			s.commitUnsafeWrite("a1", "second", "1")
 			require.Less(t, s.now-resumedAt, 20*time.Millisecond)
+			s.runFor(1500 * time.Millisecond)
 			s.destroyLeader()
-
-			list := s.declareLeaderLost()
-			require.Equal(t, name == "lost_writes", list.Complete, list.Gaps)
-			require.GreaterOrEqual(t, len(list.Writes), 2)
+			s.requireCompleteList(s.declareLeaderLost(), "before", "first", "second")
 		})
 	}
 }
@@ -100,7 +102,7 @@ func TestMirrorOfAnAwaitListsOnlyThePosition(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.confineLog("a1")
 	_, position := s.commitUnsafeWrite("a1", "first", "1")
-	s.killNodes("a2")
+	s.killNodes("b1")
 	s.requireSuccess(s.startCall("a1", api.Request{Kind: api.KindAwait, Position: position, Scope: []byte("async")}))
 	s.destroyLeader()
 	list := s.declareLeaderLost()
@@ -126,7 +128,7 @@ func TestReceiptOfTheLeadersOwnClientWaitsForAMirror(t *testing.T) {
 func TestReceiptOfTheLeadersOwnClientWaitsUntilTheMirrorIsRecorded(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.confineLog("a1")
-	s.commitUnsafeWrite("b1", "first", "1")
+	s.commitUnsafeWrite("c1", "first", "1")
 	s.stallControlDisks(true)
 	s.requireError(api.CodeUnknown, s.startCall("a1", newWrite("async", newPut("events", "second", "1"))))
 	s.stallControlDisks(false)
@@ -291,4 +293,69 @@ func TestLostWriteListStatesItsOmissionsAfterTheLossOfTwoDisks(t *testing.T) {
 	list := s.declareLeaderLost()
 	require.Len(t, list.Gaps, 1)
 	require.Contains(t, list.Gaps[0], "node b1 could not retain")
+}
+
+// F926.
+func TestWritesOfAMirrorThatHasEndedAreMirroredAgain(t *testing.T) {
+	failures := map[string]func(s *scenario){
+		"restart":      func(s *scenario) { s.findNode("b1").stopCleanly(); s.startNodes("b1") },
+		"crash":        func(s *scenario) { s.killNodes("b1") },
+		"two in a row": func(s *scenario) { s.killNodes("b1"); s.runFor(2 * time.Second); s.killNodes("b2") },
+	}
+	for name, injectFailure := range failures {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.confineLog("a1")
+			keys := []string{"first", "second", "third"}
+			for _, key := range keys {
+				s.commitUnsafeWrite("a1", key, strings.Repeat("x", 100<<10))
+			}
+			require.Equal(t, []string{"b1"}, s.listRecordedNodes())
+			injectFailure(s)
+			s.runFor(2 * time.Second)
+			s.startNodes("b1,b2")
+			s.destroyLeader()
+			list := s.declareLeaderLost()
+			s.requireCompleteList(list, keys...)
+			for _, write := range list.Writes {
+				require.False(t, write.Abridged)
+			}
+		})
+	}
+}
+
+func TestListAwaitsAnEndedMirrorThatHadClientsOfItsOwn(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	s.commitUnsafeWrite("a1", "mirrored", "1")
+	s.commitUnsafeWrite("b1", "own", "1")
+	s.killNodes("b1")
+	s.startNodes("b1")
+	s.runFor(2 * time.Second)
+	s.destroyLeader()
+	list := s.declareLeaderLost()
+	require.False(t, list.Complete)
+	require.Len(t, list.Writes, 1)
+}
+
+// F926.
+func TestListOutlastsTheLossOfTheLeadersGroup(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	s.commitUnsafeWrite("a1", "k", "1")
+	s.killNodes("a2,a3")
+	s.destroyLeader()
+	s.requireCompleteList(s.declareLeaderLost(), "k")
+}
+
+func TestMirrorIsInTheLeadersGroupOnlyIfTrustedClocksAvoidADistantOne(t *testing.T) {
+	for trustsClocks, expected := range map[bool]string{false: "b1", true: "a2"} {
+		t.Run(expected, func(t *testing.T) {
+			s := startDistantScenario(t, trustsClocks)
+			s.measureMedianLatency("majority")
+			s.confineLog("a1")
+			s.commitUnsafeWrite("a1", "k", "1")
+			require.Equal(t, []string{expected}, s.listRecordedNodes())
+		})
+	}
 }

@@ -61,7 +61,7 @@ func newPatch(table, key, patch string) api.Operation {
 }
 
 // loseUniqueValueMove loses four writes. The guard of the second needs the tombstone of the first, and the third takes
-// the value that the second frees.
+// the value that the second frees. The fourth depends on none.
 func (s *scenario) loseUniqueValueMove() {
 	s.createIndex("events", "reference")
 	s.commitWrite("all", newPut("events", "draft", "{}"), newPut("events", "first", `{"reference":1}`))
@@ -69,7 +69,7 @@ func (s *scenario) loseUniqueValueMove() {
 		[]api.Operation{newDelete("events", "draft")},
 		[]api.Operation{newPut("events", "draft", "{}"), newDelete("events", "first")},
 		[]api.Operation{newPut("events", "second", `{"reference":1}`)},
-		[]api.Operation{newDelete("events", "draft"), newIncrement("events", "count")})
+		[]api.Operation{newIncrement("events", "count")})
 	s.queryKeys("events", "reference")
 }
 

@@ -52,7 +52,7 @@ func TestLateMirrorCostsOnlyLargeValuesAndOnlyDuringItsPenalty(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.confineLog("a1")
 	s.commitUnsafeWrite("a1", "first", "1")
-	mirror := newNodeSet(s.findNode("a2"))
+	mirror := newNodeSet(s.findNode("b1"))
 	heal := s.dropMessages(matchChannels(matchOneWay(^mirror, mirror), host.ChannelReply))
 	s.commitUnsafeWrite("a1", "small", "1")
 	s.commitUnsafeWrite("a1", "large", s.drawLargeValue())

@@ -28,7 +28,8 @@ func TestDamagedLastRecordsOfAllHolders(t *testing.T) {
 			}
 			s.runFor(5 * time.Millisecond)
 			position := s.commitWrite(test.scope, newPut("events", "k", "2")).Position
-			s.killNodes(test.holders)
+			s.killNodes(test.holders + ",b1") // The mirror would prove what is lost.
+			s.startNodes("b1")
 			for _, holder := range holders {
 				holder.tearLastFrames(1)
 				holder.setStalled(false, host.QueueControl)

@@ -143,6 +143,11 @@ func (o *serialOrder) replayResubmission(write *loggedWrite, origin *call) *effe
 		o.fail(CheckerResubmission, "%v is resubmitted at %v, but is not the write at %v", origin, write.version, lost)
 		return nil
 	}
+	for _, earlier := range o.effective[:rank] {
+		if other := earlier.resubmission; other != nil && other.run == write.resubmission.run && lost.Less(other.lost) {
+			o.fail(CheckerResubmission, "one run has resubmitted %v at %v, and then %v at %v", other.lost, earlier.version, lost, write.version)
+		}
+	}
 	for i := range write.entry.Writes {
 		key := o.getWrittenKey(&write.entry.Writes[i])
 		if newer := o.findNewerWrite(origin, lost, key, rank); newer != nil {
