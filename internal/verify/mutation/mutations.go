@@ -32,7 +32,7 @@ var mutations = []mutation{
 	{"denied_report_rows_are_omitted", "gateway/report.go", "g.findRetained(r.epoch).recordOmission(r.lastIndex)", ""},
 	// Lists of lost writes.
 	{"receipt_awaits_gateway_record", "engine/recipients.go", "r != nil && r.isRecorded {", "r != nil {"},
-	forceCondition("unsafe_gateway_stays_recorded", "engine/recipients.go", "r.lastIndex <= safeIndex"),
+	forceCondition("unsafe_gateway_stays_recorded", "engine/recipients.go", "max(r.lastIndex, r.mirrored.lastIndex) <= safeIndex"),
 	forceCondition("unsafe_write_is_retained", "gateway/retention.go", "retained.writes.Front().Index <= safeIndex"),
 	{"report_names_omitted_write", "gateway/retention.go", "max(r.omittedIndex, index)", "0"},
 	disableCondition("leaders_gateway_has_mirror", "engine/mirror.go", "l.mirrors.colocated.Contains(s.node)"),
