@@ -24,7 +24,7 @@ var mutations = []mutation{
 	disableCondition("watch_starts_at_earliest_cursor", "router/watchgroup.go", "w.through.Less(request.After)"),
 	{"idle_watch_drops_its_buffer", "router/watchgroup.go", "w != nil && w.commandCount == 0 && len(", "w != nil && false && len("},
 	// Routers' sessions.
-	disableCondition("token_is_verified", "metadata/auth/token.go", "!hmac.Equal(token, IssueToken(state, identity, password))"),
+	disableCondition("token_is_verified", "metadata/auth/token.go", "!isTokenValid(state, identity, password, token)"),
 	{"unknown_session_is_denied", "frontend/linkserver/sessions.go", `request.Author = "", auth.DeniedCredential, nil`, `request.Author = "", 0, nil`},
 	disableCondition("mirrored_write_has_known_user", "frontend/linkserver/sessions.go", "!isKnown && l.isShared"),
 	disableCondition("report_is_of_awaited_router", "frontend/linkserver/sessions.go", "reporter.Router != l.router"),
