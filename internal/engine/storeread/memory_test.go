@@ -1,3 +1,7 @@
+// Under the race detector, sync.Pool drops a quarter of its items, so each of thousands of point reads allocates an iterator.
+
+//go:build !race
+
 package storeread
 
 import (

@@ -22,7 +22,7 @@ const (
 	largeMessageBytes = 16 << 10
 	// The encoding of a control character takes escapeFactor bytes. The encoder's buffer grows to the longest string in steps,
 	// which allocates up to bufferFactor times that. The conversion of a reply's values copies each twice.
-	escapeFactor, bufferFactor, conversionFactor = 6, 6, 2
+	escapeFactor, bufferFactor, conversionFactor = 6, 7, 2
 )
 
 var statusByCode = [...]int{
@@ -108,7 +108,7 @@ func (b *bodyParts) Write(data []byte) (int, error) {
 		part := (*b)[last]
 		fittingBytes := min(len(data), cap(part)-len(part))
 		if (*b)[last] = append(part, data[:fittingBytes]...); fittingBytes < len(data) {
-			*b = append(*b, append(slices.Grow([]byte(nil), min(2*cap(part), writeChunkBytes)), data[fittingBytes:]...))
+			*b = append(*b, append(make([]byte, 0, min(2*cap(part), writeChunkBytes)), data[fittingBytes:]...))
 		}
 	} else {
 		*b = bodyParts{append(make([]byte, 0, len(data)+len("\n")), data...)}

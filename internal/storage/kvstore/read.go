@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
@@ -88,7 +87,7 @@ func (p *rangePage) addRow(rowKey, data []byte) (err error) {
 	if p.rows == nil {
 		p.rows = make([]api.Row, 0, min(max(p.query.Limit, 1), maxReservedRowCount))
 	}
-	row := slices.Concat(key, value.Data)
+	row := append(append(make([]byte, 0, len(key)+len(value.Data)), key...), value.Data...)
 	p.rows = append(p.rows, api.Row{
 		Key: row[:len(key):len(key)], Value: row[len(key):], Version: value.Version, ExpiresAt: value.ExpiresAt,
 	})
