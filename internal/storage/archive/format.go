@@ -3,7 +3,7 @@
 // See journal/point-in-time-recovery.md.
 //
 //	cluster                       the cluster's ID
-//	owner/HASH                    an empty object for the addresses of each data node; absent if only release 0.5.0 has written
+//	owner/HASH                    an object for the addresses of each data node; absent if only release 0.5.0 has written
 //	start                         the position before the first segment; absent if release 0.3.0 began the archive
 //	log/00000000012/345/678901    a Segment, named by its first index
 //	catalog/00000000000000000042  a Catalog, named by its State.Version

@@ -16,7 +16,7 @@ import (
 // A copy of a cluster's data directories has the cluster's ID, and its history up to the copy. So an archive also knows its
 // owner by the addresses of the data nodes, and by its last position. See journal/archive-owner.md.
 
-// ownerDirectory has one empty object for each data node of the owner.
+// ownerDirectory has one object without a body for each data node of the owner.
 const ownerDirectory = "owner"
 
 // memberLocation holds the addresses at which a data node runs. After a move or a copy, the control state has others.
@@ -56,7 +56,9 @@ func (a *Archiver) checkOwner(ctx context.Context, members []memberLocation) err
 			"Only if the cluster has moved, delete %s", ErrOtherCluster, a.archive, store.FormatName(ownerDirectory))
 	}
 	for _, name := range names {
-		if err := store.CreateObject(ctx, ownerDirectory+"/"+name, nil); err != nil && !errors.Is(err, fs.ErrExist) {
+		// Over plain HTTP, the S3 client sends an empty object without a Content-Length.
+		err := store.CreateObject(ctx, ownerDirectory+"/"+name, finishObject(beginObject(0)))
+		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
