@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -236,7 +237,8 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 		if err == nil {
 			err = r.fillStore(ctx, data, old)
 		}
-		r.log = r.holder.summarizeLog(ctx, old).Extend(old, data.GetApplied(), data.GetLastWriteIndex)
+		applied := summarizeLog(r.holder.log, r.holder.store, old, r.holder.store.GetApplied(), math.MaxInt)
+		r.log = applied.Extend(old, data.GetApplied(), data.GetLastWriteIndex)
 		return errors.Join(err, r.deriveState(old, target))
 	})
 	return errors.Join(err, checkpoint.Close())

@@ -147,26 +147,6 @@ func (s *survivor) findLogTime(last api.Position) time.Time {
 	return time.UnixMilli(unixMillis)
 }
 
-// summarizeLog reads the applied part of the log. The result is zero if that is damaged, since the store does not need it.
-func (s *survivor) summarizeLog(ctx context.Context, state *metadata.State) metadata.LogSummary {
-	applied, lastIndexes := frameRange{s.logState.Base.Index, s.store.GetApplied(), s.log.Read}, map[api.TableID]uint64{}
-	var decoder logentry.Decoder
-	err := applied.visitFrames(ctx, func(frame *logentry.Frame) error {
-		entries, err := decoder.Decode(frame)
-		for offset := range entries {
-			for _, write := range entries[offset].Writes {
-				lastIndexes[write.Table] = frame.FirstIndex + uint64(offset)
-			}
-		}
-		return err
-	})
-	if err != nil {
-		return metadata.LogSummary{}
-	}
-	getBound := func(table *api.TableID) uint64 { return max(applied.afterIndex, lastIndexes[*table]) }
-	return state.InheritedLog.Extend(state, applied.last, getBound)
-}
-
 func (s *survivor) closeFiles() (err error) {
 	for _, closer := range slices.Backward(s.closers) {
 		err = errors.Join(err, closer.Close())
