@@ -58,7 +58,7 @@ func (r *prefetchedRequest) planLostRows(c *catalog) {
 				lostRow{table: table, kind: metadata.LostKindID}, lostRow{table: table, kind: metadata.LostKindResubmission})
 		}
 	} else if r.isReport(c) {
-		r.query = &query{unrecordedIDs: map[api.RequestID]bool{}}
+		r.query = &query{unrecordedIDs: map[api.RequestID]bool{}, reportCatalog: c}
 	} else if r.mayUseLostID(c) {
 		for _, table := range c.flaggedTables {
 			r.lostRows = append(r.lostRows, lostRow{table: table, kind: metadata.LostKindID})

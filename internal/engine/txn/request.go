@@ -108,6 +108,8 @@ type query struct {
 	unrecordedIDs map[api.RequestID]bool
 	// reportedIDs holds the other reads for the listed IDs.
 	reportedIDs map[api.RequestID]reportedID
+	// reportCatalog has the users of the listed IDs.
+	reportCatalog *catalog
 }
 
 func (r *prefetchedRequest) planReads(c *catalog) {

@@ -102,7 +102,7 @@ func (p *prefetcher) readReportedIDs(r *prefetchedRequest) error {
 	r.reportedIDs = map[api.RequestID]reportedID{}
 	for i := range r.Operations {
 		put := &r.Operations[i]
-		key, _ := r.batch.catalog.deriveReportedKey(put.Key)
+		key, _ := r.reportCatalog.deriveReportedKey(put.Key)
 		if key == (api.RequestID{}) {
 			continue
 		}
