@@ -202,9 +202,10 @@ func (c *command) isAmbiguous(err error) bool {
 }
 
 // isSinceRefusal reports whether an attempt had no effect because its SINCE is too old, is beyond the log, or
-// precedes a fence.
+// precedes a fence or a delete.
 func (e *Error) isSinceRefusal() bool {
-	return (e.Code == ErrRefused && e.hasReason(api.ErrorFencedResend)) || e.hasReason(api.ErrorStaleSince)
+	precedesChange := e.hasReason(api.ErrorFencedResend) || e.hasReason(api.ErrorDeletedSince)
+	return (e.Code == ErrRefused && precedesChange) || e.hasReason(api.ErrorStaleSince)
 }
 
 // newCallError returns an error that is true of every attempt; lastErr speaks only for the last. A CONFLICT and a

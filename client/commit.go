@@ -23,6 +23,8 @@ type transaction struct {
 	startTime  time.Time
 	// hasCallerID says that the caller chose the request ID, so other calls may have sent it.
 	hasCallerID bool
+	// requiresNoDelete is WriteOptions.Undeleted.
+	requiresNoDelete bool
 	// newResend is command.newResend.
 	newResend func(ctx context.Context) *command
 }
@@ -35,6 +37,7 @@ func (c *Client) Commit(ctx context.Context, options WriteOptions, operations ..
 	}
 	t := transaction{
 		client: c, scope: options.Scope, operations: operations, startTime: time.Now(), hasCallerID: options.RequestID != "",
+		requiresNoDelete: options.Undeleted,
 	}
 	t.class = c.pendingKeys.addWrite(t.scope, operations)
 	defer c.pendingKeys.removeWrite(t.class, operations)
@@ -152,6 +155,9 @@ func (t *transaction) newCommand(requestID string, since Position) *command {
 	command.appendText("TXN", "ID", requestID)
 	command.appendPosition("SINCE", since)
 	command.appendOption("SCOPE", t.scope)
+	if t.requiresNoDelete {
+		command.appendText("UNDELETED")
+	}
 	for _, operation := range t.operations {
 		command.appendText(operation.name, operation.table, operation.key)
 		if operation.hasOperand {

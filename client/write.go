@@ -39,6 +39,10 @@ type WriteOptions struct {
 	// If the cluster may have forgotten IDs that old, the write fails with ErrUnknown instead of taking effect again.
 	// Without a RequestID, the default is a recent position. With one, the default protects only the resends of one call.
 	Since Position
+	// Undeleted makes the write fail with ErrRefused and the reason deleted_since if a key with IfAbsent may have been
+	// deleted after Since, so that a delayed attempt undoes no later delete. A RequestID then needs a Since. It needs
+	// cluster version 6.
+	Undeleted bool
 }
 
 // Put sets a key under the table's default scope. Commit takes conditions and options.

@@ -42,6 +42,8 @@ const (
 	ErrorStaleSince ErrorReason = "stale_since"
 	// ErrorFencedResend refuses a write that a fenced table would accept with a recent SINCE.
 	ErrorFencedResend ErrorReason = "fenced_resend"
+	// ErrorDeletedSince refuses a write with Request.RequiresNoDelete, which a recent SINCE would admit.
+	ErrorDeletedSince ErrorReason = "deleted_since"
 	// ErrorCancelled answers a write whose ID was cancelled before, by CANCEL or by a final error.
 	ErrorCancelled ErrorReason = "cancelled"
 	ErrorReusedID  ErrorReason = "reused_id"

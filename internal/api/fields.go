@@ -37,14 +37,17 @@ type FieldCondition struct {
 	IsNow bool
 }
 
-// CheckClusterVersion returns an error if r is a QUERY or has a PATCH or an IF, which a node of clusterVersion may be unable to decode.
+// CheckClusterVersion returns an error if a node of clusterVersion may be unable to decode r.
 func (r *Request) CheckClusterVersion(clusterVersion int) *Error {
-	if clusterVersion >= ClusterVersion5 ||
-		(r.Kind != KindQuery && !slices.ContainsFunc(r.Operations, func(o Operation) bool { return o.ReadsDocument() })) {
-		return nil
+	const format = "%s cluster version %d, but the cluster has version %d: upgrade every node, and run 'quorate upgrade finalize'"
+	switch {
+	case clusterVersion < ClusterVersion6 && r.RequiresNoDelete:
+		return Errorf(CodeErr, format, "UNDELETED needs", ClusterVersion6, clusterVersion)
+	case clusterVersion < ClusterVersion5 &&
+		(r.Kind == KindQuery || slices.ContainsFunc(r.Operations, func(o Operation) bool { return o.ReadsDocument() })):
+		return Errorf(CodeErr, format, "QUERY, PATCH and IF need", ClusterVersion5, clusterVersion)
 	}
-	return Errorf(CodeErr, "QUERY, PATCH and IF need cluster version %d, but the cluster has version %d: "+
-		"upgrade every node, and run 'quorate upgrade finalize'", ClusterVersion5, clusterVersion)
+	return nil
 }
 
 // ReadsDocument reports whether the operation parses its row as JSON.

@@ -129,4 +129,7 @@ type Request struct {
 	// FirstEpoch, chosen by the gateway, is the epoch of the first attempt of a KindWrite. It is 0 for a client's
 	// own ID, whose earlier attempts no node can know.
 	FirstEpoch uint64
+	// RequiresNoDelete refuses a KindWrite if a key with IfAbsent may have been deleted after Since. Like Scope, it is no
+	// part of the request's identity. It needs ClusterVersion6.
+	RequiresNoDelete bool
 }

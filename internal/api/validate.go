@@ -43,6 +43,9 @@ func (r *Request) validateLimits(framingBytes int) *Error {
 	}
 	switch r.Kind {
 	case KindWrite:
+		if r.RequiresNoDelete && r.Since == (Position{}) {
+			return Errorf(CodeErr, "UNDELETED needs SINCE")
+		}
 		if last := len(r.Operations) - 1; last > 0 && framingBytes > 0 && IsResubmissionMark(&r.Operations[last]) {
 			return cmp.Or(validateOperations(r.Operations[:last], framingBytes), validateOperations(r.Operations[last:], 0))
 		}

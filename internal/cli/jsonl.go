@@ -40,6 +40,10 @@ func (c *ImportCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
+	upgrade, err := s.GetUpgradeStatus(ctx)
+	if err != nil {
+		return err
+	}
 	options.ClusterID = s.GetClusterID()
 	destination := &jsonl.SpreadDestination{Client: s.Client, Writers: []*client.Client{s.Client}}
 	for len(destination.Writers) < int(c.Parallel)/transactionsPerConnection {
@@ -59,7 +63,7 @@ func (c *ImportCommand) Run(ctx context.Context, s *session) error {
 	input := io.TeeReader(console.NewInterruptibleReader(ctx, c.File), bar)
 	result, err := jsonl.Import(ctx, destination, input, jsonl.ImportOptions{
 		Table: c.Table, Scope: c.Scope, StartLine: int(c.StartLine), IfAbsent: c.IfAbsent,
-		RowsPerSecond: int(c.Rate), Concurrency: int(c.Parallel),
+		RowsPerSecond: int(c.Rate), Concurrency: int(c.Parallel), ClusterVersion: upgrade.ClusterVersion,
 	})
 	return errors.Join(err, bar.Finish(), s.PrintImport(result))
 }

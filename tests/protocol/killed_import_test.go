@@ -43,7 +43,7 @@ func runAfterKilledImport(t *testing.T, before, after []string) string {
 	requestID := requestIDPattern.FindStringSubmatch(*proxy.delayedChunk.Load())[1]
 	require.Eventually(t, func() bool {
 		state := direct.runLine("OUTCOME " + requestID).GetField("state").GetText()
-		return state == "committed" || state == "conflict"
+		return state == "committed" || state == "conflict" || state == "cancelled"
 	}, waitTimeout, pollInterval)
 	return direct.runLine("GET bookings k").GetField("value").GetText()
 }
@@ -66,7 +66,19 @@ func TestDelayedTransactionOfAKilledImportKeepsALaterRow(t *testing.T) {
 	}
 }
 
-// An absent key has no version, so no condition tells whether it has existed meanwhile.
-func TestKnownBugF771DelayedTransactionOfAKilledImportCreatesADeletedRow(t *testing.T) {
-	require.Equal(t, "earlier", runAfterKilledImport(t, nil, []string{"PUT bookings k later", "DELETE bookings k"}))
+// F771: an absent key has no version, so IFABSENT alone does not tell whether it has been deleted meanwhile.
+func TestDelayedTransactionOfAKilledImportCreatesNoDeletedRow(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		after    []string
+		expected string
+	}{
+		"put and deleted":   {[]string{"PUT bookings k later", "DELETE bookings k"}, ""},
+		"deleted":           {[]string{"DELETE bookings k"}, ""},
+		"other key deleted": {[]string{"DELETE bookings other"}, "earlier"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, test.expected, runAfterKilledImport(t, nil, test.after))
+		})
+	}
 }

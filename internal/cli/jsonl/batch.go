@@ -121,7 +121,7 @@ func (b *batch) deferRow(r *row) (isDeferred bool) {
 
 func isRowRejection(err error) bool {
 	failure, isFailure := errors.AsType[*client.Error](err)
-	return isFailure && (failure.Code == client.ErrConflict ||
+	return isFailure && (failure.Code == client.ErrConflict || isDeleteRefusal(err) ||
 		(failure.Code == client.ErrInvalid && failure.Reason == string(api.ErrorUnindexable)))
 }
 
@@ -153,7 +153,8 @@ func (b *batch) convertExpiries(ctx context.Context, rows []row) (converted []ro
 }
 
 func (b *batch) commitOperations(ctx context.Context, lastLine int, operations []client.Operation) (rule string, _ error) {
-	receipt, err := b.window.destination.Commit(ctx, client.WriteOptions{Scope: b.window.options.Scope}, operations...)
+	options := client.WriteOptions{Scope: b.window.options.Scope, Undeleted: b.window.options.ClusterVersion >= api.ClusterVersion6}
+	receipt, err := b.window.destination.Commit(ctx, options, operations...)
 	failure, isFailure := errors.AsType[*client.Error](err)
 	if isFailure && failure.Code == client.ErrUnknown {
 		return b.resolveOutcome(ctx, failure, lastLine)

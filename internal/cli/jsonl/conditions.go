@@ -14,7 +14,8 @@ import (
 
 // A killed import cannot cancel its transactions, and a paused node or a proxy may deliver one much later. So each
 // transaction requires every key to be in the state that the import expects, and has no effect once any client has
-// written a newer row of one. See journal/bugs/f701-killed-import-overwrites-later-row.md.
+// written a newer row of one, or deleted one. See journal/bugs/f701-killed-import-overwrites-later-row.md and
+// f771-killed-import-creates-deleted-row.md.
 
 const (
 	// maxConcurrentReads bounds a batch's reads of its keys.
@@ -39,6 +40,8 @@ func (b *batch) writeRows(ctx context.Context, rows []row, lastLine int) (writte
 		}
 		rule, err = b.commitOperations(ctx, lastLine, buildOperations(rows, b.window.options.IfAbsent))
 		switch failure := findFailedCondition(err); {
+		case isDeleteRefusal(err) && len(rows) == 1 && attemptCount < maxAttemptCount:
+			continue // The refusal does not say that the row exists. Several rows are bisected.
 		case failure == nil:
 			return rows, rule, err
 		case b.window.options.IfAbsent:
@@ -59,6 +62,12 @@ func findFailedCondition(err error) *client.Error {
 		return failure
 	}
 	return nil
+}
+
+// isDeleteRefusal reports whether a transaction has had no effect because one of its keys may just have been deleted.
+func isDeleteRefusal(err error) bool {
+	failure, isFailure := errors.AsType[*client.Error](err)
+	return isFailure && failure.Code == client.ErrRefused && failure.Reason == string(api.ErrorDeletedSince)
 }
 
 // readVersions sets the version of each key's first row. With IfAbsent, it keeps only those of absent keys.

@@ -50,6 +50,8 @@ type ImportOptions struct {
 	StartLine int
 	// IfAbsent omits each row whose key exists when it is written.
 	IfAbsent bool
+	// ClusterVersion is that of the destination. Before api.ClusterVersion6, no transaction can detect a later delete.
+	ClusterVersion int
 	// RowsPerSecond is 0 for no limit.
 	RowsPerSecond int
 	// Concurrency bounds the transactions in progress. 0 stands for 1.

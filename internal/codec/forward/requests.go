@@ -33,8 +33,9 @@ const (
 	maxHeaderBytes    = 141
 	maxAuthorBytes    = 20 // Without the two names.
 	authorFlag        = 0x80
-	// arrivalFlag and cancelsIDFlag, for api.Request.CancelsID, belong to a write.
+	// arrivalFlag, cancelsIDFlag (api.Request.CancelsID) and noDeleteFlag (RequiresNoDelete) belong to a write.
 	arrivalFlag, cancelsIDFlag                     = 0x40, 0x20
+	noDeleteFlag                                   = 0x10
 	fieldsFlag                                     = 0x80
 	minFieldConditionBytes, maxFieldConditionBytes = 4, 12 // Without the pointer and the operand.
 )
@@ -234,7 +235,8 @@ func readHeader(reader *wire.Reader) (StreamID, error) {
 
 func appendRequest(buffer []byte, request *api.Request) []byte {
 	kind := byte(request.Kind) | encodeFlag(request.Author != nil, authorFlag) |
-		encodeFlag(request.CancelsID && request.Kind == api.KindWrite, cancelsIDFlag)
+		encodeFlag(request.CancelsID && request.Kind == api.KindWrite, cancelsIDFlag) |
+		encodeFlag(request.RequiresNoDelete && request.Kind == api.KindWrite, noDeleteFlag)
 	buffer = wire.AppendUint(wire.AppendUint(append(buffer, kind), request.Tag), request.Session)
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, request.ID[:]...), request.User), request.Scope)
 	buffer = wire.AppendUint(buffer, request.Credential)
@@ -274,8 +276,9 @@ func skipArrival(reader *wire.Reader) {
 func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operation) []api.Operation {
 	kind := reader.Byte()
 	request.Kind = api.RequestKind(kind &^ authorFlag)
-	if request.Kind&^(arrivalFlag|cancelsIDFlag) == api.KindWrite {
+	if request.Kind&^(arrivalFlag|cancelsIDFlag|noDeleteFlag) == api.KindWrite {
 		request.Kind, request.CancelsID = api.KindWrite, kind&cancelsIDFlag != 0
+		request.RequiresNoDelete = kind&noDeleteFlag != 0
 	}
 	request.Tag = reader.Uint()
 	request.Session = reader.Uint()

@@ -22,6 +22,8 @@ type catalogChecks struct {
 	writtenTables               []*table
 	// mayBeOrphan says that an earlier attempt under a client's ID may be among the writes that a fence waits for.
 	mayBeOrphan bool
+	// requiresNoDelete says that the request has RequiresNoDelete and a condition to which that applies.
+	requiresNoDelete bool
 	// tableArray backs writtenTables for most writes.
 	tableArray [2]*table
 }
@@ -35,6 +37,8 @@ func (c *catalogChecks) evaluate(current *catalog, r *prefetchedRequest) {
 		c.fenceError, c.tableError = c.resolveTables(r)
 		c.checkDroppedTables(r)
 		c.dictionaryError = c.checkDictionaries(r)
+		c.requiresNoDelete = r.RequiresNoDelete &&
+			slices.ContainsFunc(r.Operations, func(operation api.Operation) bool { return operation.Condition == api.IfAbsent })
 	} else if r.Kind.IsRead() {
 		c.readTable, c.tableError = current.resolve(r.Table, r.keys[0].Table)
 	}

@@ -115,6 +115,7 @@ type Sequencer struct {
 	overlay                      overlay
 	outcomes                     outcomeOverlay
 	merged                       mergedIDs
+	recentDeletes                recentDeletes
 	// batches holds the open batches, in order of OpenBatch, from the first that is not released. Their indexes ascend.
 	batches      deque.Deque[*Batch]
 	appliedIndex uint64

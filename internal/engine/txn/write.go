@@ -81,6 +81,9 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	if !s.hasCapacityForEdits(r) {
 		return s.describeRefusal(r, errOverlayFull)
 	}
+	if err := s.checkRecentDeletes(r); err != nil {
+		return err
+	}
 	s.markIDUsed(r)
 	pending := r.pending
 	pending.entry.WeakRules = writeScope.WeakRules
@@ -165,6 +168,7 @@ func (s *Sequencer) logWrite(pending *pendingWrite, idHash uint64, writeScope *c
 		s.WeakIndex = pending.Index
 	}
 	pending.Version = api.Position{Epoch: s.state.Epoch, Index: pending.Index}
+	s.recentDeletes.addEntry(pending)
 	pending.Caller = s.caller
 	pending.Results = pending.entry.Results
 	pending.Leader = s.state.Leader

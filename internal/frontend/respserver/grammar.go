@@ -56,7 +56,8 @@ func appendOperation(p *argumentParser, name []byte, request *api.Request) *api.
 }
 
 func rejectOperationName(p *argumentParser, name []byte, number int) {
-	if isKeyword(name, "ID") || isKeyword(name, "SCOPE") || isKeyword(name, "SINCE") || isKeyword(name, "WITHSTAGES") {
+	if isKeyword(name, "ID") || isKeyword(name, "SCOPE") || isKeyword(name, "SINCE") || isKeyword(name, "WITHSTAGES") ||
+		isKeyword(name, "UNDELETED") {
 		p.fail("option %q must precede the first operation", name)
 	}
 	p.fail("unexpected argument %.64q at operation %d", name, number)
@@ -100,6 +101,10 @@ func acceptWriteOption(p *argumentParser, call *gateway.Call) bool {
 	}
 	if p.acceptOption("WITHSTAGES") {
 		call.Trace.IsRequested = true
+		return true
+	}
+	if p.acceptOption("UNDELETED") {
+		call.Request.RequiresNoDelete = true
 		return true
 	}
 	return acceptScope(p, &call.Request) || acceptSince(p, &call.Request)
