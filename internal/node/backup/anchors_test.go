@@ -9,21 +9,22 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
+// newBranchBackup returns a backup of a history that, unless epoch is 0, forks after index 10.
+func newBranchBackup(clusterID string, epoch, index uint64) *storedBackup {
+	const firstEpoch = 500_000_000_000
+	m := &Manifest{}
+	m.State = &metadata.State{ClusterID: clusterID, History: metadata.History{{Epoch: firstEpoch, FirstIndex: 1}}}
+	if epoch > 0 {
+		m.State.History = append(m.State.History, metadata.EpochStart{Epoch: firstEpoch + epoch, FirstIndex: 11})
+	}
+	m.Checkpoint.Applied = api.Position{Epoch: firstEpoch + epoch, Index: index}
+	return &storedBackup{Manifest: m}
+}
+
 func TestEachHistoryKeepsAnAnchor(t *testing.T) {
 	t.Parallel()
-	const firstEpoch = 500_000_000_000
-	// A branch with an epoch above 0 forks after index 10.
-	newBackup := func(clusterID string, epoch, index uint64) *storedBackup {
-		m := &Manifest{}
-		m.State = &metadata.State{ClusterID: clusterID, History: metadata.History{{Epoch: firstEpoch, FirstIndex: 1}}}
-		if epoch > 0 {
-			m.State.History = append(m.State.History, metadata.EpochStart{Epoch: firstEpoch + epoch, FirstIndex: 11})
-		}
-		m.Checkpoint.Applied = api.Position{Epoch: firstEpoch + epoch, Index: index}
-		return &storedBackup{Manifest: m}
-	}
-	common, original, copied := newBackup("one", 0, 10), newBackup("one", 0, 20), newBackup("one", 1000, 30)
-	restored, later := newBackup("two", 2000, 30), newBackup("two", 2000, 40)
+	common, original, copied := newBranchBackup("one", 0, 10), newBranchBackup("one", 0, 20), newBranchBackup("one", 1000, 30)
+	restored, later := newBranchBackup("two", 2000, 30), newBranchBackup("two", 2000, 40)
 	type list = []*storedBackup
 	for name, test := range map[string]struct{ earlier, recent, expected list }{
 		"one history":                   {list{common, original}, nil, list{original}},
