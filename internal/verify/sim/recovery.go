@@ -87,7 +87,12 @@ func (s *simulation) healAndCheck() {
 		s.checkOutdatedStops()
 		s.oracle.checkHistory()
 		s.isFullyChecked = true
+		s.requireProgress("release its reserved memory", func() bool { return len(s.listMembers(hasReservedMemory)) == 0 })
 	}
+}
+
+func hasReservedMemory(n *node) bool {
+	return n.process != nil && n.process.engine != nil && n.process.engine.GetMemory().GetReservedBytes() > 0
 }
 
 func (s *simulation) requireProgress(action string, condition func() bool) bool {
