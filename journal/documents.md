@@ -38,7 +38,7 @@ An *edit* is the expensive part of one operation. It is a pure function of the o
 | One edit for each operation, not one result for the transaction | A booking's transaction also changes a hot counter. That mismatch would have repeated the booking's edit in the sequencer every time |
 | `NOW` and `TTL` stay in the sequencer | The edit only extracts the field's time. Otherwise a hold could be confirmed after it had expired, by the time that the request had waited |
 | The sequencer's check changes no row | The check may send the request back to a worker. A row that it had taken from the overlay could abort meanwhile, and would then have stayed in place of the stored one |
-| A prefetch reads at most 16 KiB of a row | A patch is 50 bytes, so the limits on requests in flight would not bound the memory of their rows. Only the 8 jobs of large edits hold large rows |
+| A prefetch reads at most 16 KiB of a row | A patch is 50 bytes, so the limits on requests in flight would not bound the memory of their rows. Only the 8 jobs of large edits hold large rows. Neither bounded [the memory](evaluation-memory.md) |
 
 On a mismatch, the sequencer repeats an edit of up to about 12 KiB itself. A larger one goes to a worker. Without more, N writers of one large row would each be evaluated up to N times, and a stream of puts could starve a patch forever.
 So a large edit *reserves* its keys, and later writes of them wait. Each waits only for earlier reservations, so there is no deadlock. Small writes do not join that queue, but all continue when the reservation ends:
