@@ -29,6 +29,6 @@ That holds for every writer, and needs no state, wait, further right or new comm
 
 An import of 301 rows took 0.15 to 0.20 s while 1, 2 or 8 clients overwrote one of its keys, at 1,600 to 6,300 writes/s (one run each). A fenced table now refuses an import, as it does every condition.
 
-**Not covered.** An absent key has no version: [F771](f771-killed-import-creates-deleted-row.md).
+**Fixed later.** An absent key has no version: [F771](f771-killed-import-creates-deleted-row.md).
 
 **Tests.** `TestDelayedTransactionOfAKilledImportKeepsALaterRow` in `tests/protocol`, and `internal/cli/jsonl/window_test.go`.
