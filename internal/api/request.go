@@ -40,7 +40,7 @@ const (
 	KindRange                           // Table, Key (start), End, Limit, Reverse, Consistency
 	KindAwait                           // Position, Scope
 	KindOutcome                         // ID, User, Key (the owner of ID, if that is another user)
-	KindStatus                          // Response.Value is a LeaderStatus in JSON.
+	KindStatus                          // Table, or none. Response.Value is a LeaderStatus in JSON.
 	KindVerify                          // Logs a digest marker; the receipt holds its position.
 	KindSwitchover                      // Key is the successor's name; answered when the handover starts.
 	KindCancel                          // As KindOutcome, and Since

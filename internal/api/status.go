@@ -28,6 +28,9 @@ type LeaderStatus struct {
 	CopyTargets map[uint64]NodeSet `json:"copy_targets,omitempty"`
 	// CancelledSuccessor is the node of this epoch's last cancelled handover. It is empty while another is in progress.
 	CancelledSuccessor string `json:"cancelled_successor,omitempty"`
+	// IndexFailures is the only field that is set if the request has a Table. It names, by index, the row at which this
+	// leader's build has failed.
+	IndexFailures map[string]string `json:"index_failures,omitempty"`
 }
 
 // ReplicaStatus is one data node's progress, the leader's included.

@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -129,6 +130,10 @@ func (l *leader) administer(caller commit.Caller, request *api.Request) *api.Err
 		}
 		l.reports.encodedUntil = 0 // The cached status may name an earlier switchover's CancelledSuccessor.
 		caller.Respond()
+		return nil
+	}
+	if len(request.Table) > 0 {
+		caller.Respond().Value = metadata.EncodeJSON(api.LeaderStatus{IndexFailures: l.builder.ListFailureDetails(request.Table)})
 		return nil
 	}
 	r, now := &l.reports, l.engine.host.Now()

@@ -22,6 +22,7 @@ func (s *State) RaiseClusterVersion(clusterVersion int) {
 	}
 	if clusterVersion >= api.ClusterVersion6 {
 		s.TokenKey = ""
+		s.removeKeysFromCauses()
 	}
 	s.ClusterVersion = clusterVersion
 }

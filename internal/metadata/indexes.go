@@ -44,6 +44,8 @@ type IndexCommand struct {
 type FailIndex struct {
 	ID    api.TableID
 	Cause string
+	// Detail names the row. It lets the simulator check the failure, and is not encoded.
+	Detail string `json:"-"`
 }
 
 // FindIndex returns the table that holds the index of parent called name, or nil.

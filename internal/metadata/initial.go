@@ -80,6 +80,7 @@ func NewRecoveredState(
 		}
 	}
 	state.Tables = previous.listRecoveredTables()
+	state.removeKeysFromCauses()
 	state.NextTable = previous.NextTable
 	state.DroppedTables = previous.DroppedTables
 	state.Scopes = previous.Scopes

@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/storage/archive"
 )
@@ -32,6 +33,7 @@ func TestFailedBuildNamesTheKeyAndConstrainsNothing(t *testing.T) {
 	c.requireOutput(`by_status +/status +false +failed: key "text"`, "index", "list", table)
 	_, err = c.Query(t.Context(), client.IndexQuery{Table: table, Index: "by_number"})
 	require.ErrorIs(t, err, client.ErrRefused)
+	require.ErrorContains(t, err, metadata.DuplicateCause, "F958: the control state has no key")
 
 	c.requireCommit(newPut("text", "loaded"))
 	c.requireCommit(client.Delete(table, "text"), client.Delete(table, "b004999"))

@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -52,8 +50,10 @@ type IndexBuilder struct {
 	catalog *catalog
 	// isReady holds the indexes that this epoch has found complete.
 	isReady map[api.TableID]bool
-	current *indexBuild
-	pace    buildPace
+	// failureDetails holds the text that names the row of each failed build.
+	failureDetails map[indexName]string
+	current        *indexBuild
+	pace           buildPace
 	// clientWriteCount is Sequencer.clientWriteCount at the end of the previous batch.
 	clientWriteCount uint64
 	// resumeAt is the end of the pause after a batch, or after a proposal.
@@ -75,7 +75,7 @@ type indexBuild struct {
 	sentBytes  int
 	isAwaiting bool
 	outcome    api.Response
-	// failure is final once its dependencies have committed.
+	// failure is the cause for the control state. It is final once its dependencies have committed.
 	failure string
 }
 
@@ -89,6 +89,7 @@ func (b *indexBuild) AddResponse() *api.Response {
 func NewIndexBuilder(sequencer *Sequencer, sliceRowCount int) *IndexBuilder {
 	return &IndexBuilder{
 		sequencer: sequencer, scope: newSafeIndexScope("index build"), sliceRowCount: sliceRowCount, isReady: map[api.TableID]bool{},
+		failureDetails: map[indexName]string{},
 	}
 }
 
@@ -96,6 +97,7 @@ func NewIndexBuilder(sequencer *Sequencer, sliceRowCount int) *IndexBuilder {
 func (b *IndexBuilder) Advance(now host.Time) (deadline host.Time) {
 	if b.catalog != b.sequencer.catalog {
 		b.selectBuild()
+		b.pruneFailureDetails()
 	}
 	build := b.current
 	if build == nil {
@@ -200,7 +202,9 @@ func (b *IndexBuilder) finishBuild(now host.Time, build *indexBuild) (deadline h
 	case build.isAwaiting:
 		return now + buildPollInterval
 	case build.failure != "":
-		b.Propose(metadata.LeaderCommand{FailIndex: &metadata.FailIndex{ID: build.definition.Table, Cause: build.failure}})
+		b.Propose(metadata.LeaderCommand{FailIndex: &metadata.FailIndex{
+			ID: build.definition.Table, Cause: build.failure, Detail: b.failureDetails[build.getName()],
+		}})
 	case len(b.catalog.byID[build.definition.Table].Index.Predecessors) > 0:
 		b.Propose(metadata.LeaderCommand{FinishIndex: &metadata.FinishIndex{ID: build.definition.Table}})
 	default:
@@ -224,9 +228,7 @@ func (b *IndexBuilder) logBatch(now host.Time, build *indexBuild) {
 	limitBytes, progress := min(b.pace.sizer.GetLimit(), maxBuildBatchBytes), *build.progress
 	for ; len(slice.rows) > 0 && batch.byteCount < limitBytes; slice.rows = slice.rows[1:] {
 		if err := batch.addRow(&slice.rows[0]); err != nil {
-			panicError, _ := errors.AsType[*evaluate.PanicError](err)
-			s.logPanic("build an index", panicError)
-			build.failure = fmt.Sprintf("key %.128q: %v", slice.rows[0].key, err)
+			b.recordFailure(build, slice.rows[0].key, err)
 			build.dropSlices(0)
 			s.tracker.AddRead(s.caller, new(api.Response), s.dependencies)
 			return
@@ -272,7 +274,7 @@ func (b *buildBatch) addRow(row *scannedRow) error {
 	for _, entry := range entries {
 		if entry.IsUnique() {
 			if owner := b.findOwner(row, entry); owner != nil && string(owner) != string(row.key) {
-				return fmt.Errorf("unique index %q has the same value for key %.128q", b.definition.Name, owner)
+				return &duplicateError{b.definition.Name, owner}
 			}
 			if b.owners == nil {
 				b.owners = make(map[string][]byte, cap(b.pending.hashes))

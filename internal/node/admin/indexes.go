@@ -1,7 +1,11 @@
 package admin
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
 	"errors"
+	"sync"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/index"
@@ -55,8 +59,17 @@ func (c *call) listIndexes(filter api.IndexName) ([]api.IndexStatus, error) {
 		if !isSelected(parent.Name, filter.Table) || auth.Authorize(state, c.user, auth.Read, parent.Name) != nil {
 			continue
 		}
+		fetchDetails := sync.OnceValue(func() map[string]string { return c.fetchFailureDetails(parent.Name) })
 		for _, table := range state.ListIndexes(parent.ID) {
 			if !isSelected(table.Index.Name, filter.Name) {
+				continue
+			}
+			if cause := table.Index.Failure; cause != "" {
+				statuses = append(statuses, api.IndexStatus{
+					IndexDefinition: describeIndex(parent.Name, table.Index), State: api.IndexFailed,
+					Error: cmp.Or(fetchDetails()[table.Index.Name], cause) +
+						"; the index still refuses duplicates: correct that row, and create the index again without dropping it",
+				})
 				continue
 			}
 			status, err := c.describeBuild(parent.Name, &table)
@@ -68,12 +81,25 @@ func (c *call) listIndexes(filter api.IndexName) ([]api.IndexStatus, error) {
 		for _, failed := range parent.FailedIndexes {
 			if isSelected(failed.Name, filter.Name) {
 				statuses = append(statuses, api.IndexStatus{
-					IndexDefinition: describeIndex(parent.Name, &failed.Index), State: api.IndexFailed, Error: failed.Cause,
+					IndexDefinition: describeIndex(parent.Name, &failed.Index), State: api.IndexFailed,
+					Error: cmp.Or(fetchDetails()[failed.Name], failed.Cause),
 				})
 			}
 		}
 	}
 	return statuses, nil
+}
+
+// fetchFailureDetails returns api.LeaderStatus.IndexFailures, or nil if the leader does not answer.
+func (c *call) fetchFailureDetails(parentName string) map[string]string {
+	ctx, cancel := context.WithTimeout(auth.WithRight(c.ctx, auth.Read, parentName), leaderStatusTimeout)
+	defer cancel()
+	var status api.LeaderStatus
+	response, err := c.Execute(ctx, &api.Request{Kind: api.KindStatus, Table: []byte(parentName)})
+	if err != nil || json.Unmarshal(response.Value, &status) != nil {
+		return nil
+	}
+	return status.IndexFailures
 }
 
 func describeIndex(parentName string, definition *metadata.Index) api.IndexDefinition {
@@ -83,11 +109,6 @@ func describeIndex(parentName string, definition *metadata.Index) api.IndexDefin
 // describeBuild says ready only once the leader serves queries, which follows the commit of the build's last write.
 func (c *call) describeBuild(parentName string, table *metadata.Table) (api.IndexStatus, error) {
 	status := api.IndexStatus{IndexDefinition: describeIndex(parentName, table.Index), State: api.IndexBuilding}
-	if cause := table.Index.Failure; cause != "" {
-		status.State = api.IndexFailed
-		status.Error = cause + "; the index still refuses duplicates: correct that row, and create the index again without dropping it"
-		return status, nil
-	}
 	response, err := c.Execute(c.ctx, &api.Request{Kind: api.KindGet, Table: []byte(table.Name), Key: index.ProgressKey})
 	if failure, isReply := errors.AsType[*api.Error](err); isReply && failure.Code == api.CodeErr {
 		return status, nil // The leader already knows that the build has failed, or that the index is dropped.
@@ -101,8 +122,11 @@ func (c *call) describeBuild(parentName string, table *metadata.Table) (api.Inde
 		Kind: api.KindQuery, Table: []byte(parentName), Key: index.ProgressKey, End: index.ProgressKey, Limit: 1,
 		Query: &api.Query{Index: table.Index.Name, IsCount: true},
 	})
-	if api.GetErrorReason(err) != api.ErrorIndexNotReady {
+	switch failure, isReply := errors.AsType[*api.Error](err); {
+	case err == nil, isReply && failure.Code == api.CodeRefused && failure.Reason == "": // A fence refuses every read.
 		status.State = api.IndexReady
+	case !isReply || (failure.Code != api.CodeErr && failure.Reason != api.ErrorIndexNotReady):
+		return status, err
 	}
 	return status, nil
 }

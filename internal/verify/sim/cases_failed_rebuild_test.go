@@ -61,7 +61,10 @@ func TestUniqueIndexWhoseRebuildHasFailedAcceptsNoFurtherDuplicate(t *testing.T)
 	s.requireSuccess(startPut("new", 4))
 	s.requireError(api.CodeConflict, startPut("third", 4))
 	getIndex := func() *metadata.Index { return s.state.FindIndex(s.state.FindTable("events").ID, "reference").Index }
-	require.Equal(t, `key "second": unique index "reference" has the same value for key "first"`, getIndex().Failure)
+	require.Equal(t, metadata.DuplicateCause, getIndex().Failure)
+	status := s.startCall(s.findLeader().name, api.Request{Kind: api.KindStatus, Table: []byte("events")})
+	s.requireSuccess(status)
+	require.Contains(t, string(status.Response.Value), `key \"second\": unique index \"reference\" has the same value for key \"first\"`)
 	s.requireNotReady("events", "reference")
 
 	s.createIndex("sailings", "reference")

@@ -329,10 +329,23 @@ func (o *oracle) observeIndexes(table *metadata.Table, epoch uint64) {
 		}
 	}
 	for _, failed := range table.FailedIndexes {
-		if !slices.ContainsFunc(o.failedIndexes, func(known metadata.FailedIndex) bool {
-			return known.Parent == failed.Parent && known.Name == failed.Name && known.Cause == failed.Cause
-		}) {
-			o.failedIndexes = append(o.failedIndexes, failed)
+		if strings.Contains(failed.Cause, `"`) {
+			o.fail(CheckerIndex, "the control state quotes a row in the failure of index %s: %s", failed.Name, failed.Cause)
 		}
+		for _, command := range o.proposedFailures {
+			proposed := o.indexes[command.FailIndex.ID]
+			if command.Epoch <= epoch && proposed != nil && proposed.Parent == failed.Parent && proposed.Name == failed.Name {
+				failed.Cause = command.FailIndex.Detail
+				o.addFailedIndex(failed)
+			}
+		}
+	}
+}
+
+func (o *oracle) addFailedIndex(failed metadata.FailedIndex) {
+	if !slices.ContainsFunc(o.failedIndexes, func(known metadata.FailedIndex) bool {
+		return known.Parent == failed.Parent && known.Name == failed.Name && known.Cause == failed.Cause
+	}) {
+		o.failedIndexes = append(o.failedIndexes, failed)
 	}
 }

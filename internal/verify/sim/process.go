@@ -238,5 +238,8 @@ func (l observedLink) ReportLog(report metadata.LogReport) {
 
 func (l observedLink) ProposeAsLeader(command metadata.LeaderCommand) {
 	l.checkLiftAgainstOffers(&command)
+	if command.FailIndex != nil {
+		l.simulation.oracle.proposedFailures = append(l.simulation.oracle.proposedFailures, command)
+	}
 	l.Link.ProposeAsLeader(command)
 }
