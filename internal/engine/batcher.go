@@ -18,6 +18,8 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// Up to these sizes, encoding or compressing a frame costs less than handing it to a worker.
 	maxInlineEncodeBytes, maxInlineCompressBytes = 96 << 10, 4 << 10
+	// maxListedIndexCount ends a frame by the lists in its header, which must leave room for the largest entry.
+	maxListedIndexCount = 8192
 )
 
 // batcher assigns indexes to the leader's entries and turns them into frames.
@@ -73,7 +75,8 @@ func (b *batcher) Append(logEntry *logentry.Entry) uint64 {
 		b.effectiveIndex = b.lastIndex
 	}
 	b.entryBytes += logEntry.EstimateSize()
-	if b.isStarted && b.entryBytes >= b.sender.LimitFrameBytes(b.options.MaxBatchBytes) {
+	hasLongLists := len(b.aborted)+len(b.suspended)+len(b.decided) >= maxListedIndexCount
+	if b.isStarted && (hasLongLists || b.entryBytes >= b.sender.LimitFrameBytes(b.options.MaxBatchBytes)) {
 		b.cutFrame(b.host.Now())
 	}
 	return b.lastIndex
@@ -92,10 +95,10 @@ func (b *batcher) appendAbort(indexes []uint64) uint64 {
 	return b.Append(noopEntry)
 }
 
-// appendDecision needs no entry of its own if a frame is being filled.
+// appendDecision needs no entry of its own if a frame is being filled, and has room.
 func (b *batcher) appendDecision(indexes []uint64) uint64 {
 	b.decided = append(b.decided, indexes...)
-	if len(b.entries) > 0 {
+	if len(b.entries) > 0 && len(b.decided) < maxListedIndexCount {
 		return b.lastIndex
 	}
 	return b.Append(noopEntry)
