@@ -203,10 +203,10 @@ func TestNowIsTheTimeOfSequencing(t *testing.T) {
 	f.applyAll()
 	patch := newPatch("k", `{}`)
 	patch.FieldConditions = []api.FieldCondition{{Pointer: []byte("/n"), Comparison: api.Greater, IsNow: true}}
-	f.sequencer.UnixMillis = 999
+	f.sequencer.UnixMillis, f.sequencer.PassedMillis = 999, 999
 	assert.Nil(t, f.write(patch).Error)
 	batch := f.prefetch(api.Request{Operations: []api.Operation{patch}})
-	f.sequencer.UnixMillis = 1000
+	f.sequencer.UnixMillis, f.sequencer.PassedMillis = 1000, 1000
 	assert.Equal(t, api.ConflictField, f.commitBatch(batch).Error.Conflict.Reason)
 }
 
