@@ -115,14 +115,17 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	if err != nil {
 		return err
 	}
-	current.isFound = current.isFound && !(current.isExpired() && use.hasFoundNoRow(first, &current))
+	if current.isExpired() && use.hasFoundNoRow(first, &current) {
+		current.isFound = false
+	}
+	usesExpiredRow := current.isExpired() && current.isFound
 	hash := hashKey(use.table, first.Key)
 	for i := use.firstOffset; i < len(plan.operations) && err == nil; i++ {
 		if later := &plan.operations[i]; bytes.Equal(later.Key, first.Key) && bytes.Equal(later.Table, first.Table) {
 			err = r.translateVersion(later, hash, &current)
 		}
 	}
-	if err != nil || (!use.isWritten && !(current.isExpired() && current.isFound)) {
+	if err != nil || (!use.isWritten && !usesExpiredRow) {
 		return err // The leader evaluates the conditions.
 	}
 	isNewer, err := r.isNewer(current.version, hash, lost)
@@ -144,7 +147,7 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 		plan.ChangedSumKeyHashes = append(plan.ChangedSumKeyHashes, hash)
 	}
 	switch {
-	case current.isExpired() && current.isFound && use.needsRow(first):
+	case usesExpiredRow && use.needsRow(first):
 		return plan.restoreRow(use, &current)
 	case current.isExpired():
 		first.Condition, first.Version = api.IfTombstone, current.expiredAt
