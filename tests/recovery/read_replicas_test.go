@@ -61,7 +61,13 @@ func (o operator) waitForNode(name, role string) {
 // waitForChange repeats a change of role while an earlier one is in progress.
 func (o operator) waitForChange(verb, name, role string) {
 	o.t.Helper()
-	o.waitForSuccess("node", verb, name)
+	// A node that serves its own demotion may restart before it has replied. The result is UNKNOWN, and a repetition an ERR.
+	wasUnknown := false
+	require.Eventually(o.t, func() bool {
+		output, err := o.newCommand(o.t.Context(), []string{"node", verb, name}).CombinedOutput()
+		wasUnknown = wasUnknown || strings.Contains(string(output), "UNKNOWN")
+		return err == nil || (wasUnknown && strings.Contains(string(output), "not a voting data node"))
+	}, testTimeout, pollInterval, "node %s %s", verb, name)
 	o.waitForNode(name, role)
 }
 
