@@ -268,6 +268,9 @@ func (o *serialOrder) findCauseAtRank(origin *call, lost api.Position, rank int,
 			(state.writer.version.Epoch == expiry.version.Epoch || !writesKey(origin, key)) {
 			return "expired_value"
 		}
+		if !onlyAdds(origin, key) && o.hasAddOutOfOrder(key, rank) {
+			return "add_out_of_order" // F1055.
+		}
 		if operation.Condition == api.IfVersion && state.writer != nil && state.writer.resubmission != nil &&
 			o.mayHaveOtherResult(state.writer, key) {
 			return "unknown_result"
@@ -277,10 +280,29 @@ func (o *serialOrder) findCauseAtRank(origin *call, lost api.Position, rank int,
 	if result == nil {
 		return "condition"
 	}
-	if definition := findNamedIndex(reason); definition != nil && o.violatesIndex(origin, lost, rank, definition) {
+	definition := findNamedIndex(reason)
+	if strings.Contains(reason, "the table has an index") {
+		definition = &indexDefinitions[0] // Every index rejects a value that is not JSON.
+	}
+	if definition != nil && o.violatesIndex(origin, lost, rank, definition) {
 		return "index"
 	}
 	return ""
+}
+
+// hasAddOutOfOrder reports whether the row of key at rank ends with ADDs, of which a resubmitted one has followed a later one.
+func (o *serialOrder) hasAddOutOfOrder(key tableKey, rank int) bool {
+	states := o.model[key][:o.model.countStates(key, rank)]
+	for i := len(states) - 1; i > 0; i-- {
+		writer := states[i].writer
+		if writer.resubmission == nil || !onlyAdds(o.attempts[writer.getIdentity()][0], key) {
+			break
+		}
+		if previous := states[i-1].writer; !isExpiry(previous) && writer.resubmission.lost.Less(previous.getOriginalPosition()) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayHaveOtherResult reports whether the resubmission write has patched key, or has added to a newer counter. No node
