@@ -106,6 +106,10 @@ func (r *resubmitter) translateVersion(operation *api.Operation, hash uint64, cu
 	return err
 }
 
+func hasSameKey(a, b *api.Operation) bool {
+	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Table, b.Table)
+}
+
 func hashKey(table api.TableID, key []byte) uint64 { return xxh3.HashSeed(key, uint64(table)) }
 
 // planKey sets the condition of the first operation on a key.
@@ -121,7 +125,7 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	usesExpiredRow := current.isExpired() && current.isFound
 	hash := hashKey(use.table, first.Key)
 	for i := use.firstOffset; i < len(plan.operations) && err == nil; i++ {
-		if later := &plan.operations[i]; bytes.Equal(later.Key, first.Key) && bytes.Equal(later.Table, first.Table) {
+		if later := &plan.operations[i]; hasSameKey(later, first) {
 			err = r.translateVersion(later, hash, &current)
 		}
 	}
@@ -182,7 +186,15 @@ func (p *writePlan) restoreRow(use *keyUse, expired *currentRow) error {
 		Table: first.Table, Key: first.Key, Value: expired.value, TTLSeconds: restoredTTLSeconds,
 		Condition: api.IfTombstone, Version: expired.expiredAt,
 	})
-	first.Condition, first.Version = api.IfExists, api.Position{}
+	// The restored row has another version. Each operation up to the first that writes the key may name the expired one.
+	for i, isWritten := use.firstOffset, false; !isWritten; i++ {
+		if operation := &p.operations[i]; hasSameKey(operation, first) {
+			if operation.Condition == api.IfVersion && operation.Version == expired.version {
+				operation.Condition, operation.Version = api.IfExists, api.Position{}
+			}
+			isWritten = operation.WritesKey()
+		}
+	}
 	return nil
 }
 

@@ -225,3 +225,13 @@ func TestResubmissionOfAWriteWhoseResendHasConflictedIsSkipped(t *testing.T) {
 	require.NoError(t, run.err)
 	require.Contains(t, fmt.Sprint(run.results), "has ended in CONFLICT")
 }
+
+func TestEveryConditionOnAnExpiredRowNamesItsVersion(t *testing.T) {
+	s, hold, confirm := newScenario(t, threeByThree), newPut("events", "hold", "1"), newPut("events", "hold", "2")
+	hold.TTLSeconds = 2
+	confirm.Condition, confirm.Version = api.IfVersion, s.commitWrite("all", hold).Position
+	s.loseTransactions(2*time.Second, []api.Operation{newVersionCheck("events", "hold", confirm.Version), confirm})
+	s.runFor(time.Second)
+	s.requireResubmission("b1", lostlist.ResultResubmitted)
+	s.requireValue("events", "hold", "2")
+}
