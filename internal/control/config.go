@@ -96,7 +96,6 @@ type Options struct {
 
 // WithDefaults returns the options with a default in each zero field.
 func (o Options) WithDefaults() Options {
-	const defaultLease = 350 * time.Millisecond
 	lease, minLease := cmp.Or(o.Lease, defaultLease), 200*time.Millisecond
 	if lease > defaultLease {
 		minLease = lease
@@ -122,3 +121,5 @@ func (o Options) getRaftTick() time.Duration { return 2 * o.HeartbeatInterval }
 
 // getLinkTimeout returns the silence after which a link counts as down: two missed Raft heartbeats.
 func (o Options) getLinkTimeout() time.Duration { return 5 * o.HeartbeatInterval }
+
+const defaultLease = 350 * time.Millisecond

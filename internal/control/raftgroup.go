@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// electionTicks of silence start an election. quorumCheckTicks without a majority depose a controller.
+	// electionTicks of silence start an election. quorumCheckTicks without a majority depose a controller, or a
+	// little more than a lease if that is longer, because a round trip may take most of one.
 	electionTicks    = 3
 	quorumCheckTicks = 5
 	// maxElectionBackoff bounds the doubling of the election timeout after failed candidacies.
@@ -76,7 +77,7 @@ func (discardingLogger) Infof(string, ...any) {}
 func (g *raftGroup) startRaft() (err error) {
 	g.raw, err = raft.NewRawNode(&raft.Config{
 		ID: getRaftID(g.self, g.incarnation), Storage: g.log, Applied: g.log.appliedIndex,
-		HeartbeatTick: 1, ElectionTick: quorumCheckTicks,
+		HeartbeatTick: 1, ElectionTick: max(quorumCheckTicks, int(g.options.Lease/g.options.getRaftTick())+2),
 		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 64, MaxUncommittedEntriesSize: 4 << 20,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		Logger: discardingLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
@@ -221,6 +222,10 @@ func (g *raftGroup) deliverRaft(m *raftpb.Message) {
 		g.network.sendDirect(to, envelope)
 		if m.GetType() == raftpb.MsgVote || (m.GetType() == raftpb.MsgVoteResp && !m.GetReject()) {
 			g.resetElectionTimer()
+			// A longer lease allows longer round trips. The result takes one, and only a jitter of that size ends split votes.
+			if excess := g.options.Lease - defaultLease; excess > 0 {
+				g.campaignAt += excess + time.Duration(g.random.Int64N(int64(2*excess)))
+			}
 		}
 	case raftpb.MsgApp, raftpb.MsgSnap:
 		g.network.sendLog(to, envelope)

@@ -31,6 +31,7 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 	l.sequencer.AdvanceSpill(spillBytes)
 	l.sequencer.UnixMillis = e.readClusterTime(now)
 	l.sequencer.PassedMillis = cmp.Or(e.view.Time.PassedMicros/1000, e.config.Store.GetAppliedMillis())
+	l.sequencer.LeaseLength = e.view.LeaseUntil - e.view.PromisedAt
 	hasEndedWaiters := l.streams.dropEndedWaiters(l.tracker)
 	l.passCount++
 	start, operationBudget := e.host.Now(), maxPassOperations

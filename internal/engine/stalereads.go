@@ -68,7 +68,8 @@ func (e *Engine) queueStaleRead(now host.Time, read localRead) bool {
 }
 
 func (e *Engine) awaitSecondClock(read staleRead) {
-	if e.getPeers() == 0 {
+	// The leader's own gateway passes a declined read to it at once, and any member's answer then confirms the time.
+	if e.getPeers() == 0 || (e.leader != nil && read.response != nil) {
 		read.done(api.Response{}, false)
 		return
 	}

@@ -127,6 +127,15 @@ func TestExpiredBatchRefusesNoSequencedRequest(t *testing.T) {
 	require.Equal(t, []api.Response{{Tag: 2, Kind: api.KindRange, Error: errNotServing}}, s.reply.Responses)
 }
 
+// See journal/bugs/f1060-busy-leader-says-no-leader.md.
+func TestKnownBugF1060RequestThatWaitsForAWorkerGetsNoLeader(t *testing.T) {
+	f := newStreamFixture(t)
+	f.acceptBatch(0, api.Request{Tag: 4, Kind: api.KindGet, Table: []byte("t"), Key: []byte("cold")})
+	s := f.leader.streams.ready[0]
+	s.refuseExpired(f.Time + forward.HoldTimeout)
+	require.Equal(t, api.ErrorNoLeader, s.reply.Responses[len(s.reply.Responses)-1].Error.Reason)
+}
+
 func TestBusyWorkersDelayNoRequestThatNeedsNone(t *testing.T) {
 	f := newStreamFixture(t)
 	for number := range uint64(2 * maxReadingBatches) {

@@ -62,7 +62,7 @@ type State struct {
 	// DroppedUsers holds the last users that were dropped at api.ClusterVersion6 or later, in order, one for each name.
 	DroppedUsers []DroppedUser `json:",omitempty"`
 	// TokenKey is the secret of the routers' login tokens in api.ClusterVersion5, or empty. It stays on the members: see
-	// OmitTokenKey. From api.ClusterVersion6 on, SigningKeys replaces it, and has at most one key for each member.
+	// OmitTokenKey. From api.ClusterVersion6 on, SigningKeys replaces it, and has the last keys of each member.
 	TokenKey    string       `json:",omitempty"`
 	SigningKeys []SigningKey `json:",omitempty"`
 	// CatalogChangeCount counts the operators' changes to Tables, Scopes and Users, from cluster version 4 on.

@@ -121,10 +121,21 @@ func checkArchivedBackups(t *testing.T, directory string, expected archiveConten
 func checkConversion(t *testing.T, path string) {
 	directory, expected := extractArchive(t, path)
 	n := configureNodes(t, "a1")[0]
-	n.options.DataDirectory, n.options.Store.FlushInterval = filepath.Join(directory, "data"), pollInterval
-	startNodes(n)
-	n.waitForMetric("quorate_ready", 1)
-	n.user, n.password = "operator", "archived"
+	n.options.DataDirectory, n.options.Store.FlushInterval = filepath.Join(directory, "data"), time.Hour
+	start := func() {
+		n.user, n.password = "", ""
+		startNodes(n)
+		n.waitForMetric("quorate_ready", 1)
+		n.user, n.password = "operator", "archived"
+	}
+	start() // The conversion begins only with a flush.
+	n.waitForMetric("quorate_store_unconverted_bytes", 2)
+	status, err := n.connectClient().GetUpgradeStatus(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, status.Nodes[0].UnconvertedBytes)
+	stopNodes(n)
+	n.options.Store.FlushInterval = pollInterval
+	start()
 	operator := n.connectClient()
 	require.Eventually(t, func() bool {
 		status, err := operator.GetUpgradeStatus(t.Context())

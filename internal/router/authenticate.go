@@ -198,8 +198,8 @@ func (r *Router) fetchMissingTokens() {
 	ctx, cancel := context.WithTimeout(r.ctx, verifyTimeout)
 	defer cancel()
 	for _, l := range r.logins.Load().listLogins() {
-		if previous := l.proof.Load(); previous != nil && previous.Token == nil && ctx.Err() == nil {
-			if proof, err := r.fetchProof(ctx, l.credentials); err == nil && proof.Credential == previous.Credential {
+		if previous := l.proof.Load(); previous != nil && (previous.Token == nil || previous.IsOutdated) && ctx.Err() == nil {
+			if proof, err := r.fetchProof(ctx, l.credentials); err == nil && proof.Token != nil && proof.Credential == previous.Credential {
 				l.proof.Store(proof)
 			}
 		}

@@ -97,12 +97,15 @@ func (c *catalog) hasMissingTokens() bool {
 	return false
 }
 
-// dropObsoleteTokens makes Router.fetchMissingTokens replace the tokens that the nodes no longer accept.
-func (c *catalog) dropObsoleteTokens(state *metadata.State) {
+// reviewTokens makes Router.fetchMissingTokens replace the tokens that the nodes no longer accept, or soon may not.
+func (c *catalog) reviewTokens(state *metadata.State) {
 	for _, l := range c.sessions {
-		if proof := l.proof.Load(); proof.Token != nil && auth.IsTokenObsolete(state, proof.Token) {
+		proof := l.proof.Load()
+		if isAccepted, isCurrent := auth.ReviewToken(state, proof.Token); proof.Token != nil && !isCurrent {
 			replacement := *proof
-			replacement.Token = nil
+			if replacement.IsOutdated = true; !isAccepted {
+				replacement.Token = nil
+			}
 			l.proof.CompareAndSwap(proof, &replacement)
 		}
 	}

@@ -150,7 +150,7 @@ func (f *forwarder) setState(state *metadata.State) {
 	f.state = state
 	f.publishView()
 	r.clusterVersion.Store(int64(state.GetClusterVersion()))
-	r.catalog.dropObsoleteTokens(state)
+	r.catalog.reviewTokens(state)
 	var addresses []string
 	for _, member := range state.Members {
 		if member.Role.HasData() && member.ClientAddress != "" {

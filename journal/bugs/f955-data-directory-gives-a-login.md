@@ -13,7 +13,7 @@
 | Share the secret only in memory | Not built: a power loss would end every token, just when all routers log in at once |
 | **Each process signs with an Ed25519 key of its own, and only the public half is replicated** | Chosen. The key outlives the process, so its tokens survive a failover and a restart of all nodes |
 
-A node's next process replaces that key at its first login of a router. A router sees that in the cluster's state, and fetches new tokens within a second. `upgrade finalize` erases the former secret, and replaces the tokens in the same way.
+A node's next process adds its own key at its first login of a router, and the state keeps four for each node ([F1110](f1110-regressions-of-fixes.md)). A router sees that in the cluster's state, and fetches new tokens within a second. `upgrade finalize` erases the former secret, and replaces the tokens in the same way.
 
 **Cost.** One control command for each process that serves a router's login, and one signature check for each user at each node, after which the password is cached. Until `upgrade finalize`, the former tokens and their exposure remain, because 0.5.0 accepts no others.
 

@@ -47,6 +47,7 @@ func TestConfigCheckFindsWhatServeWouldRefuse(t *testing.T) {
 	s.runCommand("certs", "--config", path, "--output", filepath.Join(directory, "certs"), "--router", "*.db.test")
 	s.requireFailure("router.crt is not valid for db.test", "certs", "--config", path, "--output", filepath.Join(directory, "certs"),
 		"--router", "db.test")
+	require.NoError(t, os.Remove(filepath.Join(directory, "certs", "router.key")))
 	assert.Contains(t, s.runCommand("certs", "--config", path, "--output", filepath.Join(directory, "new")), "[ca a1 router]")
 	require.NoError(t, os.Remove(filepath.Join(directory, "certs", "a1.key")))
 	assert.Contains(t, s.runCommand(writeConfig(tls+node)...), "no certificate or key was checked")

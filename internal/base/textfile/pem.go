@@ -73,3 +73,15 @@ func ReadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
 	}
 	return tls.X509KeyPair(certificate, key)
 }
+
+// ReadCertificate returns the certificate with which a PEM file begins.
+func ReadCertificate(path string) (*x509.Certificate, error) {
+	_, blocks, err := readPEM(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(blocks) == 0 {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return x509.ParseCertificate(blocks[0].Bytes)
+}

@@ -32,10 +32,10 @@ type batch struct {
 	progress
 	// beforeDeferral is the progress at the first row that the batch has deferred, or nil.
 	beforeDeferral *progress
-	// isLast marks the batch of the deferred rows. isAtomic keeps it from bisecting a transaction for a duplicate.
-	isLast, isAtomic bool
-	unknown          *UnknownTransaction
-	err              error
+	// isLast marks the batch of the deferred rows.
+	isLast  bool
+	unknown *UnknownTransaction
+	err     error
 }
 
 type progress struct {
@@ -78,7 +78,7 @@ func (b *batch) commitRows(ctx context.Context, rows []row) error {
 	if err == nil {
 		written, rule, err = b.writeRows(ctx, converted, lastLine)
 	}
-	if half := len(rows) / 2; half > 0 && isRowRejection(err) && (!b.isAtomic || !isDuplicate(err)) {
+	if half := len(rows) / 2; half > 0 && isRowRejection(err) {
 		if err := b.commitRows(ctx, rows[:half]); err != nil {
 			return err
 		}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 )
@@ -19,6 +21,9 @@ import (
 
 // maxDeferredBytes bounds the memory of those rows, each of which counts deferredOverheadBytes too.
 const maxDeferredBytes, deferredOverheadBytes = 256 << 20, 256
+
+// maxCycleBytes ends a transaction of a cycle. With one more row it is still below api.MaxTransactionBytes.
+const maxCycleBytes = api.MaxTransactionBytes - 2*api.MaxValueBytes
 
 type rowKey struct{ table, key string }
 
@@ -74,20 +79,23 @@ func isDuplicate(err error) bool {
 
 // commitDeferred writes the deferred rows, after every batch has ended. b receives their counts.
 func (w *window) commitDeferred(ctx context.Context, b *batch) error {
-	var rows []row
-	for _, deferred := range slices.SortedFunc(maps.Values(w.deferred.rows), func(a, b deferredRow) int {
-		return cmp.Compare(a.lineNumber, b.lineNumber)
-	}) {
-		rows = append(rows, deferred.row)
-	}
-	graph, err := newMoveGraph(ctx, w.destination, w.uniqueIndexes, rows)
-	if err != nil {
-		return fmt.Errorf("line %d: %w", rows[0].lineNumber, err)
-	}
 	w.expectsRows.Store(true)
-	for _, step := range graph.listSteps() {
-		if err := b.commitStep(ctx, step); err != nil {
+	rowsByTable := map[string][]row{}
+	for _, deferred := range w.deferred.rows {
+		rowsByTable[deferred.table] = append(rowsByTable[deferred.table], deferred.row)
+	}
+	// No value moves between tables, and their default scopes may differ.
+	for _, table := range slices.Sorted(maps.Keys(rowsByTable)) {
+		rows := rowsByTable[table]
+		slices.SortFunc(rows, compareLines)
+		graph, err := newMoveGraph(ctx, w.destination, w.uniqueIndexes[table], rows)
+		if err != nil {
 			return err
+		}
+		for _, step := range graph.listSteps() {
+			if err := b.commitStep(ctx, step); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -95,17 +103,47 @@ func (w *window) commitDeferred(ctx context.Context, b *batch) error {
 
 // commitStep uses one transaction for a cycle that fits, so that no reader misses the row that makes room for the others.
 func (b *batch) commitStep(ctx context.Context, step moveStep) error {
+	if step.isCycle {
+		if err := b.probeValues(ctx, step); err != nil {
+			return err
+		}
+	}
 	for rows := step.rows; len(rows) > 0; {
 		count, byteCount, operationCount := 0, 0, 0
-		for ; count < len(rows) && byteCount < batchBytes && operationCount+2 <= api.MaxOperations; count++ {
+		for ; count < len(rows) && byteCount < maxCycleBytes && operationCount+2 <= api.MaxOperations; count++ {
 			byteCount += len(rows[count].key) + len(rows[count].value)
 			operationCount += rows[count].getMaxOperationCount()
 		}
-		b.isAtomic = step.isCycle && count == len(step.rows)
-		if err := b.commitRows(ctx, rows[:count]); err != nil {
+		if err := b.commitRows(ctx, rows[:count]); err != nil && step.isCycle {
+			return fmt.Errorf("%w; the row of line %d exchanges unique values, and may be absent until the import is resumed", err,
+				step.rows[0].lineNumber)
+		} else if err != nil {
 			return err
 		}
 		rows = rows[count:]
 	}
 	return nil
+}
+
+// probeValues finds a true duplicate before a cycle deletes a row. Only the leader knows who else has a value, so it gets
+// each of step.probes in a transaction that cannot commit.
+func (b *batch) probeValues(ctx context.Context, step moveStep) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(b.window.options.Concurrency, 1))
+	for _, rows := range step.probes {
+		group.Go(func() error {
+			var operations []client.Operation
+			for _, holder := range rows[1:] {
+				operations = append(operations, client.Delete(holder.table, string(holder.key)))
+			}
+			table, key := rows[0].table, string(rows[0].key)
+			operations = append(operations, client.Put(table, key, rows[0].value), client.Check(table, key).IfAbsent())
+			_, err := b.window.destination.Commit(ctx, client.WriteOptions{Scope: b.window.options.Scope}, operations...)
+			if findFailedCondition(err) != nil {
+				return nil
+			}
+			return fmt.Errorf("lines %d to %[1]d: %w", rows[0].lineNumber, err)
+		})
+	}
+	return group.Wait()
 }

@@ -3,6 +3,7 @@ package jsonl_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -38,14 +39,17 @@ func parseNumbers(text string) (numbers []int) {
 
 // Commit checks the index after each operation, as the leader does.
 func (d *uniqueDestination) Commit(_ context.Context, _ client.WriteOptions, operations ...client.Operation) (client.Receipt, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	before, holders := d.rows, map[int]string{}
 	for key, value := range before {
 		for _, number := range parseNumbers(value) {
 			holders[number] = key
 		}
 	}
-	if err := d.applyOperations(operations); err != nil {
-		return client.Receipt{}, err
+	conditionErr := d.applyOperations(operations)
+	if failure, isFailure := errors.AsType[*client.Error](conditionErr); isFailure {
+		operations = operations[:failure.Operation-1]
 	}
 	rows := maps.Clone(before)
 	for i, operation := range operations {
@@ -63,7 +67,7 @@ func (d *uniqueDestination) Commit(_ context.Context, _ client.WriteOptions, ope
 		}
 	}
 	d.minRowCount = min(d.minRowCount, len(d.rows))
-	return client.Receipt{Rule: "strict"}, nil
+	return client.Receipt{Rule: "strict"}, conditionErr
 }
 
 func newUniqueDestination(rows map[string]string) *uniqueDestination {
@@ -124,10 +128,46 @@ func TestRotationBeyondOneTransactionIsImported(t *testing.T) {
 	require.Equal(t, rowCount, result.RowCount)
 }
 
+// scopedDestination has a second table, and rejects a transaction of both, as for different default scopes.
+type scopedDestination struct{ *uniqueDestination }
+
+func (d scopedDestination) ListTables(context.Context) ([]client.TableSettings, error) {
+	return []client.TableSettings{{Name: "t", DefaultScope: new("strict")}, {Name: "u", DefaultScope: new("async")}}, nil
+}
+
+func (d scopedDestination) ListIndexes(ctx context.Context, table string) ([]client.IndexStatus, error) {
+	indexes, err := d.uniqueDestination.ListIndexes(ctx, table)
+	indexes = append(indexes, indexes[0])
+	indexes[1].Table = "u"
+	return indexes, err
+}
+
+func (d scopedDestination) Commit(ctx context.Context, options client.WriteOptions, operations ...client.Operation) (client.Receipt, error) {
+	for _, operation := range operations {
+		if getField(operation, "table").String() != getField(operations[0], "table").String() {
+			return client.Receipt{}, &client.Error{Code: client.ErrInvalid}
+		}
+	}
+	return d.uniqueDestination.Commit(ctx, options, operations...)
+}
+
+func TestValuesMoveInTablesWithDifferentScopes(t *testing.T) {
+	d := scopedDestination{newUniqueDestination(map[string]string{"t1": "[1]", "t2": "[2]", "u1": "[3]", "u2": "[4]"})}
+	expected := map[string]string{"t1": "[2]", "t2": "[5]", "u1": "[4]", "u2": "[6]"}
+	var text strings.Builder
+	for _, key := range []string{"t1", "u1", "t2", "u2"} {
+		fmt.Fprintf(&text, `{"table": %q, "key": %q, "value": %s}`+"\n", key[:1], key, expected[key])
+	}
+	_, err := jsonl.Import(t.Context(), d, strings.NewReader(text.String()), jsonl.ImportOptions{})
+	require.NoError(t, err)
+	require.Equal(t, expected, d.rows)
+}
+
 func TestTrueDuplicateDeletesNoRowAndResumesAtItsLine(t *testing.T) {
 	for expected, lines := range map[string][]string{
 		"lines 2 to 2: CONFLICT": {"x=[7]", "a=[3]", "y=[8]"},
-		"lines 2 to 3: CONFLICT": {"x=[7]", "a=[2,3]", "b=[1]", "y=[8]"},
+		"lines 3 to 3: CONFLICT": {"x=[7]", "a=[2]", "b=[1,3" + strings.Repeat(" ", 1_000_000) + "]", "y=[8]"},
+		"lines 2 and 3 have":     {"x=[7]", "a=[2,9]", "b=[1,9]", "y=[8]"},
 	} {
 		d := newUniqueDestination(map[string]string{"a": "[1]", "b": "[2]", "c": "[3]"})
 		result, err := d.importRows(t, lines...)

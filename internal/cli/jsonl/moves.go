@@ -2,11 +2,13 @@ package jsonl
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/document"
 	"github.com/tervola/quorate/internal/codec/index"
 )
@@ -18,6 +20,8 @@ type move struct {
 	row row
 	// holders lists the moves whose present rows have a value of this one, and takers is the inverse.
 	holders, takers []int
+	// hasOtherValue says that no present row of the graph has one of its values, so that any other row may.
+	hasOtherValue bool
 	// heldCount counts the holders that are not yet isReleased.
 	heldCount int
 	// isReleased says that an earlier step has replaced or deleted the present row.
@@ -28,11 +32,12 @@ type move struct {
 type moveStep struct {
 	rows    []row
 	isCycle bool
+	// probes has each row of a cycle with hasOtherValue, followed by the rows that hold its values.
+	probes [][]row
 }
 
 // uniqueValue is an entry of the index at that offset among those of its table.
 type uniqueValue struct {
-	table  string
 	offset int
 	entry  string
 }
@@ -44,29 +49,29 @@ func listUniqueValues(definitions []*index.Definition, r *row, text []byte) (val
 		entries, _ := definitions[offset].AppendEntries(nil, r.key, parsed)
 		for _, entry := range entries {
 			if entry.IsUnique() {
-				values = append(values, uniqueValue{r.table, offset, string(entry.Key)})
+				values = append(values, uniqueValue{offset, string(entry.Key)})
 			}
 		}
 	}
 	return values
 }
 
-// newMoveGraph reads the present rows of the keys of rows, which are distinct.
-func newMoveGraph(ctx context.Context, source Destination, indexes map[string][]*index.Definition, rows []row) (moveGraph, error) {
+// newMoveGraph reads the present rows of the keys of rows, which are distinct and of one table.
+func newMoveGraph(ctx context.Context, source Destination, indexes []*index.Definition, rows []row) (moveGraph, error) {
 	presentValues := make([][]uniqueValue, len(rows))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
 	for j := range rows {
 		group.Go(func() error {
 			item, err := source.Get(ctx, rows[j].table, string(rows[j].key), client.ReadOptions{})
-			presentValues[j] = listUniqueValues(indexes[rows[j].table], &rows[j], item.Value)
+			presentValues[j] = listUniqueValues(indexes, &rows[j], item.Value)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("line %d: %w", rows[0].lineNumber, err)
 	}
-	holders := map[uniqueValue]int{}
+	holders, takers := map[uniqueValue]int{}, map[uniqueValue]int{}
 	for j, values := range presentValues {
 		for _, value := range values {
 			holders[value] = j
@@ -76,8 +81,13 @@ func newMoveGraph(ctx context.Context, source Destination, indexes map[string][]
 	for j := range rows {
 		m := &graph[j]
 		m.row = rows[j]
-		for _, value := range listUniqueValues(indexes[m.row.table], &m.row, m.row.value) {
-			if holder, isHeld := holders[value]; isHeld && holder != j {
+		for _, value := range listUniqueValues(indexes, &m.row, m.row.value) {
+			if earlier, isTaken := takers[value]; isTaken {
+				return nil, fmt.Errorf("lines %d and %d have the same value in a unique index", rows[earlier].lineNumber, m.row.lineNumber)
+			}
+			takers[value] = j
+			holder, isHeld := holders[value]
+			if m.hasOtherValue = m.hasOtherValue || !isHeld; isHeld && holder != j {
 				m.holders, m.heldCount = append(m.holders, holder), m.heldCount+1
 				graph[holder].takers = append(graph[holder].takers, j)
 			}
@@ -94,7 +104,8 @@ func (g moveGraph) listSteps() []moveStep {
 			free = append(free, j)
 		}
 	}
-	steps := []moveStep{{rows: g.appendWrites(nil, free)}}
+	steps := make([]moveStep, 1)
+	g.addWrites(&steps[0], free)
 	for j := range g {
 		// A row can be in several cycles, which then share a step.
 		cycle, deleted := moveStep{isCycle: true}, []int{j}
@@ -105,7 +116,8 @@ func (g moveGraph) listSteps() []moveStep {
 				member := g.findCycle(last)
 				deletion := row{lineNumber: g[member].row.lineNumber, table: g[member].row.table, key: g[member].row.key}
 				deletion.isDelete, deletion.isTemporary = true, true
-				cycle.rows, deleted = g.appendWrites(append(cycle.rows, deletion), g.release(nil, member)), append(deleted, member)
+				cycle.rows, deleted = append(cycle.rows, deletion), append(deleted, member)
+				g.addWrites(&cycle, g.release(nil, member))
 			}
 		}
 		if len(cycle.rows) > 0 {
@@ -115,12 +127,21 @@ func (g moveGraph) listSteps() []moveStep {
 	return steps
 }
 
-// appendWrites appends the rows of the moves in free, and then of those that they free.
-func (g moveGraph) appendWrites(rows []row, free []int) []row {
+// addWrites adds to step the moves in free, and then those that they free.
+func (g moveGraph) addWrites(step *moveStep, free []int) {
 	for ; len(free) > 0; free = g.release(free[1:], free[0]) {
-		rows, g[free[0]].isWritten = append(rows, g[free[0]].row), true
+		m := &g[free[0]]
+		step.rows, m.isWritten = append(step.rows, m.row), true
+		if step.isCycle && m.hasOtherValue {
+			probe := []row{m.row}
+			for _, holder := range slices.Compact(slices.Sorted(slices.Values(m.holders))) {
+				probe = append(probe, g[holder].row)
+			}
+			if len(probe) < api.MaxOperations {
+				step.probes = append(step.probes, probe)
+			}
+		}
 	}
-	return rows
 }
 
 // release appends to free the moves that have waited only for the present row of holder.

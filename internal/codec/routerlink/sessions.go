@@ -38,6 +38,8 @@ type Proof struct {
 	StateVersion uint64 `json:"state_version"`
 	// Token is nil until the cluster has the node's key. Each node then runs the slow hash once.
 	Token []byte `json:"token,omitempty"`
+	// IsOutdated is set by the router, once the key of Token has a successor.
+	IsOutdated bool `json:"-"`
 	// IsUnconfirmed says that the leader has not answered, so the hash may be a former one.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }

@@ -11,12 +11,13 @@ import (
 // they differ by the age of a reading and the clocks' tolerance. Any excess is an error of one clock, but the leader cannot
 // tell of which. See journal/bugs/f911-one-clock-decides-now.md.
 
-// maxNowError is how far NOW may be ahead of the true time.
-const maxNowError = metadata.MaxClockSampleAge + 50*time.Millisecond
+// minNowTolerance covers the highest age of a reading and the tolerance of clocks. On long links the reading's way to the
+// leader takes longer, but less than a lease.
+const minNowTolerance = metadata.MaxClockSampleAge + 50*time.Millisecond
 
 // checkNow refuses r if its result depends on which of the disagreeing clocks is right. Its edits are complete.
 func (s *Sequencer) checkNow(r *prefetchedRequest) *api.Error {
-	earliestMillis := s.PassedMillis + maxNowError.Milliseconds()
+	earliestMillis := s.PassedMillis + max(minNowTolerance, s.LeaseLength).Milliseconds()
 	if earliestMillis >= s.UnixMillis || !r.transaction.ComparesNowWithin(earliestMillis, s.UnixMillis) {
 		return nil
 	}

@@ -5,6 +5,7 @@ package txn
 import (
 	"math"
 	"reflect"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -90,6 +91,8 @@ type Sequencer struct {
 	DiskFullNodes api.NodeSet
 	// UnixMillis is the time from which a TTL counts, and PassedMillis the time by which it ends.
 	UnixMillis, PassedMillis int64
+	// LeaseLength is that of the leader's present lease.
+	LeaseLength time.Duration
 	// ttlWriteCount counts the operations with a TTL since the Expirer's last scan began.
 	ttlWriteCount int
 	// clientWriteCount counts the logged writes of clients.

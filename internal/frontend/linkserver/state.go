@@ -48,7 +48,7 @@ func (l *link) selectClusterState(state *metadata.State) *metadata.State {
 		})
 	}
 	for _, key := range state.SigningKeys {
-		selected.SigningKeys = append(selected.SigningKeys, metadata.SigningKey{ID: key.ID})
+		selected.SigningKeys = append(selected.SigningKeys, metadata.SigningKey{ID: key.ID, ReplacementCount: key.ReplacementCount})
 	}
 	for _, reporter := range state.ListReporters() {
 		if reporter.Router == l.router {

@@ -38,7 +38,9 @@ func NewTokenIssuer() *TokenIssuer {
 }
 
 func (i *TokenIssuer) findKey(state *metadata.State) *metadata.SigningKey {
-	return metadata.FindElement(state.SigningKeys, func(key *metadata.SigningKey) bool { return key.PublicKey.Equal(i.publicKey) })
+	return metadata.FindElement(state.SigningKeys, func(key *metadata.SigningKey) bool {
+		return key.ReplacementCount == 0 && key.PublicKey.Equal(i.publicKey)
+	})
 }
 
 // BuildKeyCommand returns the command without which IssueToken returns nil on the member self, or nil if state has the key.
@@ -72,10 +74,15 @@ func splitToken(token []byte) (keyID uint64, signature []byte) {
 	return binary.LittleEndian.Uint64(token), token[keyIDBytes:]
 }
 
-// IsTokenObsolete reports whether the key of token has been replaced. state needs only the IDs of its SigningKeys.
-func IsTokenObsolete(state *metadata.State, token []byte) bool {
+// ReviewToken reports whether the nodes accept token, and whether its key is still its node's latest. state needs no
+// PublicKey, and may precede the token.
+func ReviewToken(state *metadata.State, token []byte) (isAccepted, isCurrent bool) {
 	keyID, _ := splitToken(token)
-	return state.GetClusterVersion() >= api.ClusterVersion6 && keyID <= state.Version && state.FindSigningKey(keyID) == nil
+	if state.GetClusterVersion() < api.ClusterVersion6 || keyID > state.Version {
+		return true, true
+	}
+	key := state.FindSigningKey(keyID)
+	return key != nil, key != nil && key.ReplacementCount == 0
 }
 
 func isTokenValid(state *metadata.State, identity Identity, password string, token []byte) bool {

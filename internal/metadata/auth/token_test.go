@@ -27,7 +27,8 @@ func TestTokenEndsWithItsKey(t *testing.T) {
 	requireValidity := func(isValid bool, token []byte) {
 		t.Helper()
 		require.Equal(t, isValid, isTokenValid(state, identity, "secret", token))
-		require.Equal(t, !isValid, IsTokenObsolete(state, token))
+		isAccepted, _ := ReviewToken(state, token)
+		require.Equal(t, isValid, isAccepted)
 	}
 	state = commitKey(t, state, issuer)
 	stolen, earlier := *state, issuer.IssueToken(state, identity, "secret")
@@ -39,12 +40,18 @@ func TestTokenEndsWithItsKey(t *testing.T) {
 	state = commitKey(t, state, issuer)
 	token := issuer.IssueToken(state, identity, "secret")
 	requireValidity(true, token)
-	require.False(t, IsTokenObsolete(lagging, token))
+	_, isCurrent := ReviewToken(lagging, token)
+	require.True(t, isCurrent)
 	require.Nil(t, NewTokenIssuer().IssueToken(state, identity, "guess"), "the stored state must give no token")
 
-	state = commitKey(t, state, NewTokenIssuer())
+	for range 4 {
+		requireValidity(true, token) // A router may have missed the node's restart.
+		state = commitKey(t, state, NewTokenIssuer())
+		_, isCurrent = ReviewToken(state, token)
+		require.False(t, isCurrent)
+	}
 	requireValidity(false, token)
-	require.Len(t, state.SigningKeys, 1)
+	require.Len(t, state.SigningKeys, 4)
 }
 
 func TestTokenReplacesTheSlowHashOnlyForItsPasswordAndKey(t *testing.T) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,16 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 		}))
 		require.Equal(t, test.expected, rows, name)
 	}
+
+	// With the epoch's grants closed, a fence that no survivor has may have committed the write. It is kept, and named.
+	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
+	require.NoError(t, err)
+	state.Epoch, state.History = 2, history[:2]
+	recovery, err := OpenRecovery([]string{writeSurvivor(t, state, "b1", func(log storage.Log) error { return log.Append(frames[:2]) })})
+	require.NoError(t, err)
+	target := &Target{Members: state.Members, Name: "b1", Directory: t.TempDir()}
+	require.NoError(t, errors.Join(recovery.CreateCluster(t.Context(), target), recovery.Close()))
+	require.True(t, slices.ContainsFunc(recovery.Undecided, func(write UndecidedWrite) bool { return write.Position.Index == 2 }))
 }
 
 func TestBackupSpansTheIntentsOfEachEpoch(t *testing.T) {

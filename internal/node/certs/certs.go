@@ -169,13 +169,14 @@ func ListHosts(certificate *x509.Certificate) []string {
 
 // ReadRouterHosts returns the hosts of the routers' certificate in directory, or nil if that has none.
 func ReadRouterHosts(directory string) ([]string, error) {
-	pair, err := textfile.ReadKeyPair(GetPaths(directory, RouterName))
+	path, _ := GetPaths(directory, RouterName)
+	certificate, err := textfile.ReadCertificate(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return ListHosts(pair.Leaf), nil
+	return ListHosts(certificate), nil
 }
 
 func createPair(certificatePath, keyPath string, template *x509.Certificate, authority *tls.Certificate) error {

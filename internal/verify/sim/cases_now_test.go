@@ -40,3 +40,18 @@ func TestOneWrongClockDecidesNoConditionWithNow(t *testing.T) {
 		}
 	}
 }
+
+func TestCorrectClocksRefuseNoConditionOnLongLinks(t *testing.T) {
+	config := newScenarioConfig(topology{3, 1, false})
+	config.groupDelay, config.control.Lease = 300*time.Millisecond, time.Second
+	s := startScenario(t, config)
+	s.runFor(5 * time.Second)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	for range 100 {
+		s.runFor(7 * time.Millisecond)
+		view := &s.findLeader().process.engineView
+		lag := view.Time.GetUpperBound(s.findLeader().clock.read(s.now)).Sub(time.UnixMicro(view.Time.PassedMicros))
+		require.Greater(t, lag, 300*time.Millisecond)
+		require.Less(t, lag, view.LeaseUntil-view.PromisedAt)
+	}
+}

@@ -40,3 +40,16 @@ func TestIsolatedReplicaServesAnAfterReadWithoutRemainingTTL(t *testing.T) {
 	require.Equal(t, "1", string(response.Value))
 	require.Equal(t, response.UnixMillis, response.ExpiresAt)
 }
+
+func TestSoleDataNodeDelaysNoAfterReadWithATTL(t *testing.T) {
+	s := newScenario(t, twoNodes)
+	s.nodes[1].kill()
+	s.runFor(2 * time.Second)
+	read := newGet("bookings", "seat")
+	read.Consistency, read.Position = api.After, s.commitWrite("async", newExpiringPut("seat", "1", 10)).Position
+	s.runFor(500 * time.Millisecond)
+	startedAt := s.now
+	response := s.requireSuccess(s.startCall("a1", read))
+	require.Less(t, s.now-startedAt, 50*time.Millisecond)
+	require.InDelta(t, 9500, response.ExpiresAt-response.UnixMillis, 100)
+}
