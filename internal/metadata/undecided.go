@@ -11,6 +11,9 @@ type UndecidedWrites struct {
 	// Indexes is ascending, and holds the first of Count writes.
 	Indexes []uint64
 	Count   int
+	// IntentCount is the part of Count up to the fork. A later job finds the orphans again, but not an intent that has a copy,
+	// so the two parts are united separately. Only a Fence from api.ClusterVersion6 on has it.
+	IntentCount int `json:",omitempty"`
 }
 
 // AddUndecided adds to the Fence.Undecided of FenceEpoch. It commits before the copies of its writes are logged.
@@ -22,8 +25,9 @@ type AddUndecided struct {
 // Union returns the writes of both. Beyond MaxUndecidedIndexes, its Count is a lower bound.
 func (u UndecidedWrites) Union(other UndecidedWrites) UndecidedWrites {
 	indexes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(u.Indexes, other.Indexes))))
-	count := max(u.Count, other.Count, min(len(indexes), MaxUndecidedIndexes))
-	return UndecidedWrites{indexes[:min(len(indexes), MaxUndecidedIndexes)], count}
+	indexes = indexes[:min(len(indexes), MaxUndecidedIndexes)]
+	intentCount, orphanCount := max(u.IntentCount, other.IntentCount), max(u.Count-u.IntentCount, other.Count-other.IntentCount)
+	return UndecidedWrites{indexes, max(intentCount+orphanCount, len(indexes)), intentCount}
 }
 
 // Includes reports whether Union would add nothing to u.

@@ -36,6 +36,9 @@ func (m *Merger) releaseCopies(now host.Time, fence *metadata.Fence, j *job) (is
 		return true
 	}
 	writes := metadata.UndecidedWrites{Indexes: j.mergedUndecided[:min(count, metadata.MaxUndecidedIndexes)], Count: count}
+	if fence.LogCheck != nil { // The fence has begun under api.ClusterVersion6.
+		writes.IntentCount, _ = slices.BinarySearch(j.mergedUndecided, fence.AfterIndex+1)
+	}
 	if !fence.Undecided.Includes(writes) {
 		if now >= j.undecidedRetryAt {
 			j.undecidedRetryAt = now + liftRetryInterval

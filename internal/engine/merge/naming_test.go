@@ -55,3 +55,23 @@ func TestLiftRecordsTheUndecidedWritesThatAnEarlierLeaderHasLogged(t *testing.T)
 		})
 	}
 }
+
+// F1121: an earlier leader has named and resumed the intents, which this one no longer finds.
+func TestUndecidedCountAddsTheOrphansToTheIntentsOfAnEarlierLeader(t *testing.T) {
+	const intentCount = metadata.MaxUndecidedIndexes + 200
+	f := newFixture(t)
+	f.getFence().LogCheck = &metadata.LogCheck{}
+	for range intentCount { // The fixture's fork is too low for distinct indexes.
+		f.store.intents = append(f.store.intents, storage.Intent{Index: forkIndex, Entry: newUndecidedWrite(forkIndex, nil)})
+	}
+	f.declareLost(oldLeader)
+	f.requireLift(forkIndex, fencedTable)
+	named := f.getFence().Undecided
+
+	f = newFixture(t)
+	f.getFence().LogCheck, f.getFence().Undecided = &metadata.LogCheck{}, named
+	f.addOrphan(replica, logentry.Header{FirstIndex: 11}, newUndecidedWrite(11, nil))
+	f.declareLost(oldLeader)
+	f.requireLift(11, fencedTable)
+	require.Equal(t, intentCount+1, f.applyLift().Losses[0].Undecided.Count)
+}
