@@ -66,6 +66,7 @@ func TestUniqueIndexWhoseRebuildHasFailedAcceptsNoFurtherDuplicate(t *testing.T)
 	s.requireSuccess(status)
 	require.Contains(t, string(status.Response.Value), `key \"second\": unique index \"reference\" has the same value for key \"first\"`)
 	s.requireNotReady("events", "reference")
+	require.Len(t, s.oracle.failedIndexes, 1, "checkFailedBuilds covers a rebuild")
 
 	s.createIndex("sailings", "reference")
 	require.Empty(t, s.queryKeys("sailings", "reference"))

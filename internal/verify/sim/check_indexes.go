@@ -322,13 +322,17 @@ func (o *serialOrder) matchesUndecidedState(table string, matches func(rows map[
 }
 
 func (o *oracle) observeIndexes(table *metadata.Table, epoch uint64) {
+	failures := table.FailedIndexes
 	if table.Index != nil {
 		o.indexes[table.ID] = table.Index
+		if table.Index.Failure != "" {
+			failures = []metadata.FailedIndex{{Index: *table.Index, Cause: table.Index.Failure}}
+		}
 		for _, predecessor := range table.Index.Predecessors {
 			o.indexReplacementEpochs[predecessor] = cmp.Or(o.indexReplacementEpochs[predecessor], epoch)
 		}
 	}
-	for _, failed := range table.FailedIndexes {
+	for _, failed := range failures {
 		if strings.Contains(failed.Cause, `"`) {
 			o.fail(CheckerIndex, "the control state quotes a row in the failure of index %s: %s", failed.Name, failed.Cause)
 		}
