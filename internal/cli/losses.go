@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/codec/lostlist"
 )
 
 // LossesCommand is `quorate losses`.
@@ -13,7 +15,7 @@ type LossesCommand struct {
 	Writes       bool            `xor:"action" help:"List each write that is known, and say whether any is missing."`
 	Resubmit     positiveInteger `xor:"action" placeholder:"EPOCH" help:"Repeat this epoch's lost writes once, except those that would overwrite a newer one."`
 	Scope        string          `help:"With --resubmit: a scope that implies majority (default: majority)."`
-	Acknowledge  positiveInteger `xor:"action" placeholder:"EPOCH" help:"End the warning in 'status' about this epoch's losses. They stay listed, but can no longer be resubmitted. A possible loss warns again, and can be resubmitted, if a later report proves it."`
+	Acknowledge  positiveInteger `xor:"action" placeholder:"EPOCH" help:"End the warning in 'status' about this epoch's losses. They stay listed, but can no longer be resubmitted. They warn again, and can be resubmitted, if a node or a router reports its writes later."`
 	DeleteWrites bool            `help:"With --acknowledge: also delete the list of --writes."`
 	ClientFlags
 }
@@ -54,9 +56,9 @@ func acknowledgeLosses(ctx context.Context, s *session, epoch uint64) error {
 		return err
 	}
 	// The acknowledgement has committed, so a failure of this query only omits the note.
-	losses, _ := s.ListLosses(ctx)
-	if slices.ContainsFunc(losses, func(loss client.Loss) bool { return loss.Epoch == epoch && loss.Possible }) {
-		s.PrintPossibleLossNote(epoch)
+	list, _ := s.ListLostWrites(ctx, epoch)
+	if slices.ContainsFunc(list.Gaps, func(gap string) bool { return strings.HasSuffix(gap, lostlist.UnreportedGapSuffix) }) {
+		s.PrintUnreportedLossNote(epoch)
 	}
 	return nil
 }

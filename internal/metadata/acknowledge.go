@@ -7,9 +7,15 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-// An operator acknowledges a possible loss because no lost write is known. A gateway that was paused can still report one.
-// So while the list may grow, the acknowledgement only ends the warning, and the tables keep their tombstones. A reported
-// write voids it. It becomes final once every gateway has reported none, or with the deletion of the list.
+// An operator acknowledges the lost writes that are known. A gateway that was paused can still report another. So while the
+// list may grow, the acknowledgement only ends the warning, and the tables keep their tombstones. A further report voids it,
+// unless the list is still empty. It becomes final once every gateway has reported none, or with the deletion of the list.
+
+// DeferLossWarning acknowledges the losses of Epoch, of whose gateways only ReportCount had ended their reports.
+type DeferLossWarning struct {
+	Epoch       uint64
+	ReportCount int
+}
 
 // NeedsWarning reports whether the status must mention l.
 func (l *Loss) NeedsWarning() bool {
@@ -29,8 +35,19 @@ func (s *State) acknowledgeLosses(epoch uint64) error {
 	return err
 }
 
-// AwaitsConfirmation reports whether a gateway's report can still show that an acknowledged write is missing.
-func (l *Loss) AwaitsConfirmation() bool { return l.IsPossible && len(l.Gateways) > 0 }
+func (s *State) deferLossWarning(command *DeferLossWarning) error {
+	for i := range s.Losses {
+		if loss := &s.Losses[i]; loss.Epoch == command.Epoch && loss.AllowsResubmission() {
+			loss.IsWarningDeferred, loss.KnownReportCount = true, command.ReportCount
+		}
+	}
+	return s.acknowledgeLosses(command.Epoch)
+}
+
+// AwaitsConfirmation reports whether a gateway's report can still show a missing write of which the operator does not know.
+func (l *Loss) AwaitsConfirmation() bool {
+	return (l.IsPossible || l.IsWarningDeferred) && len(l.Gateways) > 0
+}
 
 // confirmLoss follows such a report. After a final acknowledgement it restores only the warning.
 func (s *State) confirmLoss(epoch uint64) error {
@@ -43,7 +60,7 @@ func (s *State) confirmLoss(epoch uint64) error {
 	return nil
 }
 
-// finishAcknowledgement follows the last report of epoch's gateways, if none has proven the loss.
+// finishAcknowledgement follows the last report of epoch's gateways, if the list is empty.
 func (s *State) finishAcknowledgement(epoch uint64) error {
 	loss := FindElement(s.Losses, func(loss *Loss) bool { return loss.Epoch == epoch && loss.IsWarningDeferred })
 	if loss == nil {

@@ -227,6 +227,8 @@ func (s *State) applyCommand(c *Command) error {
 		return s.beginDemotion(c.DemoteMember)
 	case c.AcknowledgeLosses != 0:
 		return s.acknowledgeLosses(c.AcknowledgeLosses)
+	case c.DeferLossWarning != nil:
+		return s.deferLossWarning(c.DeferLossWarning)
 	case c.FinalizeUpgrade != 0:
 		return s.finalizeUpgrade(c.FinalizeUpgrade)
 	case c.DeleteLostWrites != 0:

@@ -73,6 +73,8 @@ type Command struct {
 	BarMember string `json:",omitempty"`
 	// AcknowledgeLosses is the epoch of the loss records.
 	AcknowledgeLosses uint64 `json:",omitempty"`
+	// DeferLossWarning replaces it while that epoch's list awaits a report. It needs api.ClusterVersion6.
+	DeferLossWarning *DeferLossWarning `json:",omitempty"`
 	// FinalizeUpgrade is the next cluster version.
 	FinalizeUpgrade int `json:",omitempty"`
 	// DeleteLostWrites is AcknowledgeLosses that also drops the epoch's lost-write table.

@@ -105,11 +105,13 @@ type Loss struct {
 	// Undecided holds writes up to AfterIndex.
 	Undecided UndecidedWrites `json:",omitzero"`
 	// IsAcknowledged says that an operator has ended the resubmission, and with it the tombstones. IsWarningDeferred
-	// precedes it while a report can still prove the loss. IsProvenAfterAcknowledgement follows it if one has done so
+	// precedes it while a report can still add a write. IsProvenAfterAcknowledgement follows it if one has proven the loss
 	// anyway. The last two need api.ClusterVersion6. See acknowledge.go.
 	IsAcknowledged               bool `json:",omitempty"`
 	IsWarningDeferred            bool `json:",omitempty"`
 	IsProvenAfterAcknowledgement bool `json:",omitempty"`
+	// KnownReportCount is the last DeferLossWarning.ReportCount.
+	KnownReportCount int `json:",omitempty"`
 	// UnixMicros is the StartMicros of the fence that ended in this loss, or 0.
 	UnixMicros int64 `json:",omitempty"`
 	// IsListed says that only Gateways can have acknowledged the lost writes.

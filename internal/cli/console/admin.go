@@ -25,9 +25,9 @@ func (c *Console) PrintCatalogChange(change client.CatalogChange) error {
 	})
 }
 
-// PrintPossibleLossNote follows the acknowledgement of a possible loss of epoch.
-func (c *Console) PrintPossibleLossNote(epoch uint64) {
-	c.printNote("If 'quorate losses --writes' names a node or a router that has not reported, the tables keep their delete "+
+// PrintUnreportedLossNote follows the acknowledgement of a loss of epoch whose list awaits a report.
+func (c *Console) PrintUnreportedLossNote(epoch uint64) {
+	c.printNote("'quorate losses --writes' names a node or a router that has not reported, so the tables keep their delete "+
 		"markers for its report. Once you know that it has ended, run 'quorate losses --acknowledge %d --delete-writes'.", epoch)
 }
 

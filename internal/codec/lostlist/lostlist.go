@@ -23,6 +23,9 @@ const (
 	StateInDoubt = "in_doubt"
 )
 
+// UnreportedGapSuffix ends each element of List.Gaps that a later report can still close.
+const UnreportedGapSuffix = " has not reported its writes: it has stopped or restarted, or reaches no leader"
+
 // List holds acknowledged writes of one epoch that are not in the log, in the order of their positions.
 type List struct {
 	Epoch      uint64 `json:"epoch"`

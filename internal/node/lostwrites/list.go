@@ -89,6 +89,32 @@ func describeWrite(write *storedWrite, repeated *resubmission) lostlist.Write {
 	return described
 }
 
+// readReports maps the key of each report that has ended to the last index that it omits.
+func (t *table) readReports() (omittedIndexes map[string]uint64, _ error) {
+	omittedIndexes = map[string]uint64{}
+	return omittedIndexes, t.scanRows([]byte{metadata.LostKindReport}, func(key *metadata.LostKey, row *api.Row) bool {
+		if index, err := lostwrite.DecodeIndex(row.Value); err == nil && len(key.Suffix) == 0 {
+			omittedIndexes[string(row.Key)] = index
+		}
+		return true
+	})
+}
+
+// CountReports returns how many gateways of loss have ended their reports.
+func CountReports(ctx context.Context, reader Reader, loss *metadata.Loss) (count int, _ error) {
+	t, err := openTable(ctx, reader, loss.Epoch)
+	if err != nil {
+		return 0, err
+	}
+	omittedIndexes, err := t.readReports()
+	for _, gateway := range loss.Gateways {
+		if _, hasReported := omittedIndexes[string(gateway.EncodeReportKey())]; hasReported {
+			count++
+		}
+	}
+	return count, err
+}
+
 // listGaps returns the reasons why the table may lack writes of the visible users.
 func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
 	gaps := []string{}
@@ -96,13 +122,7 @@ func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
 		gaps = append(gaps, "a loss record has no list: it comes from a restore, a torn log, a lost disk beside a "+
 			"restart or release 0.2.0, or an operator has deleted the list")
 	}
-	omittedIndexes := map[string]uint64{}
-	err := t.scanRows([]byte{metadata.LostKindReport}, func(key *metadata.LostKey, row *api.Row) bool {
-		if index, err := lostwrite.DecodeIndex(row.Value); err == nil && len(key.Suffix) == 0 {
-			omittedIndexes[string(row.Key)] = index
-		}
-		return true
-	})
+	omittedIndexes, err := t.readReports()
 	for _, gateway := range t.loss.Gateways {
 		omittedIndex, hasReported := omittedIndexes[string(gateway.EncodeReportKey())]
 		subject := "node " + gateway.NodeName
@@ -118,7 +138,7 @@ func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
 		case gateway.GatewayID == metadata.OtherGateways:
 			gaps = append(gaps, describeOverflow(gateway.User))
 		case !hasReported:
-			gaps = append(gaps, subject+" has not reported its writes: it has stopped or restarted, or reaches no leader")
+			gaps = append(gaps, subject+lostlist.UnreportedGapSuffix)
 		case omittedIndex > t.loss.AfterIndex:
 			gaps = append(gaps, fmt.Sprintf("%s could not retain all of its writes up to index %d", subject, omittedIndex))
 		}

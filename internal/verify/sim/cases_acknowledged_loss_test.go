@@ -66,3 +66,32 @@ func TestAcknowledgementOfAPossibleLossEndsItsTombstonesWithTheLastReport(t *tes
 	require.False(t, s.state.Losses[0].NeedsWarning())
 	require.Zero(t, s.readTombstone("events", "k"))
 }
+
+// F1120: the list already has a later write than the one that e1 reports.
+func TestReportVoidsTheAcknowledgementOfAnIncompleteList(t *testing.T) {
+	s := newScenario(t, topology{5, 1, false})
+	s.confineLog("a1")
+	s.commitUnsafeWrite("e1", "k", "1")
+	s.commitUnsafeWrite("d1", "later", "1")
+	s.killNodes("a1")
+	s.findNode("a1").wipeDisk()
+	s.network.removeAllFaults()
+	heal := s.isolateNodes("e1")
+	s.waitForLeader(2)
+	s.runFor(time.Second)
+	require.Len(t, s.declareLeaderLost().Gaps, 1)
+	require.False(t, s.state.Losses[0].IsPossible)
+	command := &metadata.DeferLossWarning{Epoch: 1, ReportCount: len(s.state.Losses[0].Gateways) - 1}
+	s.proposeOn(s.findLeader(), metadata.Command{DeferLossWarning: command}, nil)
+	s.runFor(5 * time.Second)
+	require.False(t, s.state.Losses[0].NeedsWarning())
+
+	deletedAt := s.deleteKey("events", "k")
+	heal()
+	s.requireCondition(func() bool { return s.state.Losses[0].NeedsWarning() })
+	require.True(t, s.state.Losses[0].AllowsResubmission())
+	require.Equal(t, deletedAt, s.readTombstone("events", "k"))
+
+	s.proposeOn(s.findLeader(), metadata.Command{AcknowledgeLosses: 1}, nil)
+	s.requireCondition(func() bool { return s.state.Losses[0].IsAcknowledged })
+}
