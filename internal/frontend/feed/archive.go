@@ -105,3 +105,14 @@ func listArchivedFrames(segment *archive.Segment, index uint64) (frames []logent
 	}
 	return frames
 }
+
+// cutAtFork shortens the element of frames within which history leaves its epoch, as after a restore to a position.
+func cutAtFork(frames []logentry.Frame, history metadata.History) (_ []logentry.Frame, err error) {
+	for i := range frames {
+		if fork, _ := history.FindEnd(frames[i].Epoch); frames[i].FirstIndex <= fork && fork < frames[i].LastIndex {
+			frames[i], err = frames[i].CutAfter(fork)
+			return frames[:i+1], err
+		}
+	}
+	return frames, nil
+}

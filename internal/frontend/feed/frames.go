@@ -77,13 +77,20 @@ func (f *Feed) loadArchivedChunk(ctx context.Context, index uint64, logErr error
 	if err != nil {
 		return nil, archiveError{err}
 	}
-	appliedIndex, history := f.store.GetApplied().Index, f.cluster.GetState().History
-	frames := logentry.CutUnapplied(listArchivedFrames(segment, index), appliedIndex, history.Contains)
-	if len(frames) == 0 {
+	appliedIndex, state := f.store.GetApplied().Index, f.cluster.GetState()
+	frames, err := cutAtFork(listArchivedFrames(segment, index), state.History)
+	if err != nil {
+		return nil, archiveError{err}
+	}
+	if frames = logentry.CutUnapplied(frames, appliedIndex, state.History.Contains); len(frames) == 0 || frames[0].LastIndex < index {
 		return nil, logErr // The archive has continued with another history.
 	}
+	var effects Effects = segment
+	if segment.ClusterID != state.ClusterID {
+		effects = f.store // A recovery commits writes that the former cluster may have aborted afterwards.
+	}
 	return f.loadInSlot(ctx, func() ([]*chunk, error) {
-		read, err := newChunk(frames, segment, tierBacklog)
+		read, err := newChunk(frames, effects, tierBacklog)
 		if err != nil {
 			return nil, err
 		}
