@@ -26,4 +26,6 @@ history that nothing continues, and for the archive.
 The first design let any later backup supersede one that it continues. But then one backup of a trial restore, in the same directory, deletes the only backup of the running original. The directory cannot show whether
 the original still runs. So a restored cluster needs two backups before the span: the original has then been silent for a whole cycle of them.
 
+That was not enough, because the two cycles can differ ([F1152](bugs/f1152-prune-deletes-backup-of-running-cluster.md)). So a backup also records hashes of its data nodes' addresses, and supersedes only one with which it shares a hash.
+
 Deleting a former cluster's backups that follow the point of the restore was rejected. With hourly backups of a staging cluster and weekly ones of its original, it would delete the original's newest backup.

@@ -36,6 +36,24 @@ func (m *Manifest) continues(other *Manifest) bool {
 	return position.Index <= own.Index && (position.Epoch == own.Epoch || m.State.History.Contains(position))
 }
 
+// sharesDataNode reports whether the clusters of m and other have a data node's addresses in common, so that only one of
+// them can run. Without that, a copy or a restored cluster may run beside its original.
+func (m *Manifest) sharesDataNode(other *Manifest) bool {
+	if m.State.ClusterID == other.State.ClusterID && (len(m.NodeHashes) == 0 || len(other.NodeHashes) == 0) {
+		return true // Release 0.5.0 recorded no move, and took a cluster ID for one cluster.
+	}
+	otherHashes := other.listNodeHashes()
+	return slices.ContainsFunc(m.listNodeHashes(), func(hash string) bool { return slices.Contains(otherHashes, hash) })
+}
+
+// listNodeHashes returns none for an encrypted backup of release 0.5.0.
+func (m *Manifest) listNodeHashes() []string {
+	if len(m.NodeHashes) > 0 {
+		return m.NodeHashes
+	}
+	return archive.HashDataNodes(m.State.Members)
+}
+
 // selectAnchors returns the elements of earlier that end a history, or that are the last one before an element of recent.
 // Both are in order of time.
 func selectAnchors(earlier, recent []*storedBackup) (anchors []*storedBackup) {
@@ -58,12 +76,12 @@ func selectAnchors(earlier, recent []*storedBackup) (anchors []*storedBackup) {
 	return anchors
 }
 
-// isSuperseded reports whether the cluster of b has a backup in later that continues b, or a restored cluster has two. One
-// may be that of a trial, beside a cluster that still runs and whose next backup is not yet due.
+// isSuperseded reports whether the cluster of b has a backup in later that continues b, or a restored cluster at its addresses
+// has two. One may be that of a trial in another network, while the next backup of the original is not yet due.
 func isSuperseded(b *storedBackup, later []*storedBackup) bool {
 	firstKeys := map[string]stateKey{}
 	for _, other := range later {
-		if !other.continues(b.Manifest) {
+		if !other.continues(b.Manifest) || !other.sharesDataNode(b.Manifest) {
 			continue
 		}
 		key := other.getKey()

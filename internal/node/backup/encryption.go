@@ -31,7 +31,7 @@ func encryptManifest(m *Manifest, recipients encryption.Recipients) (*Manifest, 
 		FormatVersion: encryptedFormatVersion, CreatedAt: m.CreatedAt, Base: m.Base,
 		Description: Description{Checkpoint: m.Checkpoint, LogTime: m.LogTime, State: archive.RedactState(m.State)},
 	}
-	summary.State.History = m.State.History // Prune compares the histories.
+	summary.State.History, summary.NodeHashes = m.State.History, m.NodeHashes // Prune compares both.
 	summary.Encrypted, err = recipients.Encrypt(encoded)
 	return summary, err
 }

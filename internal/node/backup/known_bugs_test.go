@@ -20,6 +20,15 @@ func TestKnownBugPruneKeepsABackupAfterThePointOfARestore(t *testing.T) {
 	require.Contains(t, selectAnchors(earlier, nil), former)
 }
 
+// The rest of F958: the former cluster has ended, and its backup should go too.
+func TestKnownBugPruneKeepsABackupBeforeARestoreToOtherAddresses(t *testing.T) {
+	t.Parallel()
+	former := newBranchBackup("one", 0, 10)
+	former.NodeHashes = []string{"x1"}
+	earlier := []*storedBackup{former, newBranchBackup("two", 2000, 30), newBranchBackup("two", 2000, 40)}
+	require.Contains(t, selectAnchors(earlier, nil), former)
+}
+
 // The rest of F915: the table was last written at index 1, so a cursor there should continue after a restore.
 func TestKnownBugBackupMissesALastWriteLongBeforeTheNodesStart(t *testing.T) {
 	t.Parallel()

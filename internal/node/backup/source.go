@@ -62,6 +62,8 @@ type Description struct {
 	Suspended *SuspendedWrites `json:"suspended,omitempty"`
 	// Log is zero if the node or the command was of release 0.5.0 or earlier.
 	Log metadata.LogSummary `json:"log,omitzero"`
+	// NodeHashes is archive.HashDataNodes for the addresses at which the nodes ran. It is empty whenever Log is zero.
+	NodeHashes []string `json:"node_hashes,omitempty"`
 	// CountsScannedBytes says that the node knows ChunkRequest.NeedsScannedBytes, unlike one of release 0.3.0. It is
 	// false in a manifest.
 	CountsScannedBytes bool `json:"counts_scanned_bytes,omitempty"`
@@ -146,6 +148,9 @@ func (s *Source) OpenSnapshot(request BeginRequest, getState func() (*metadata.S
 	open.description.State, err = getState()
 	if err == nil {
 		open.description.Log = summarizeLog(s.Archive.Log, s.Store, open.description.State, snapshot.Position, maxSummaryBytes)
+		if s.Archive.LocateMembers != nil {
+			open.description.NodeHashes = archive.HashDataNodes(s.Archive.LocateMembers(open.description.State.Members))
+		}
 		err = open.describeContents(s.Store)
 	}
 	if err == nil {

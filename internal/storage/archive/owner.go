@@ -36,6 +36,17 @@ func listLocations(members []metadata.Member) (locations []memberLocation) {
 	return locations
 }
 
+// hashLocations hides the names of the members, which an encrypted archive or backup must not show.
+func hashLocations(locations []memberLocation) (hashes []string) {
+	for _, location := range locations {
+		hashes = append(hashes, fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q", location))))
+	}
+	return hashes
+}
+
+// HashDataNodes returns a hash of the name and the addresses of each data node among members.
+func HashDataNodes(members []metadata.Member) []string { return hashLocations(listLocations(members)) }
+
 // checkOwner fails unless one of members is recorded in the archive, or none is. It then records exactly members.
 func (a *Archiver) checkOwner(ctx context.Context, members []memberLocation) error {
 	if len(members) == 0 || slices.Equal(members, a.members) {
@@ -46,10 +57,7 @@ func (a *Archiver) checkOwner(ctx context.Context, members []memberLocation) err
 	if err := errors.Join(err, a.checkLocation(ctx)); err != nil {
 		return err
 	}
-	var names []string
-	for _, member := range members { // An encrypted archive must not show the names.
-		names = append(names, fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q", member))))
-	}
+	names := hashLocations(members)
 	formerNames := slices.DeleteFunc(slices.Clone(storedNames), func(name string) bool { return slices.Contains(names, name) })
 	if len(storedNames) > 0 && len(formerNames) == len(storedNames) {
 		return fmt.Errorf("%w: %s was written from nodes at other addresses. A copy of a cluster needs an archive of its own. "+
