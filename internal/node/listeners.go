@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/base/descriptors"
+	"github.com/tervola/quorate/internal/base/tlsinput"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/linkserver"
@@ -109,7 +109,7 @@ func (n *node) refuseClient(connection net.Conn, reason error) {
 	accepted := connection.(*clientlistener.Conn)
 	accepted.OnDiscard(func() { _ = accepted.Close() })
 	if n.clientTLS != nil {
-		connection = tls.Server(connection, n.clientTLS)
+		connection = tlsinput.NewServer(connection, n.clientTLS)
 	}
 	// A failure of any step leaves the client with a closed connection, which it must handle anyway.
 	ctx, cancel := context.WithTimeout(accepted.Context, refusalTimeout)

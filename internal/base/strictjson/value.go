@@ -37,7 +37,7 @@ func IsDocument(data []byte) bool {
 	if kind := jsontext.Value(data).Kind(); kind != '{' {
 		return kind == '['
 	}
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(data))
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true))
 	_, _ = decoder.ReadToken()
 	name, err := decoder.ReadToken()
 	if err != nil || name.Kind() != '"' || name.String() != "base64" {

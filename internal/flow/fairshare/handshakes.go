@@ -96,6 +96,9 @@ func endTurnLater(release func()) {
 
 // isClosedByPeer reports whether the next read would end or fail. It neither waits nor consumes input.
 func isClosedByPeer(connection net.Conn) (isClosed bool) {
+	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
+		connection = wrapper.NetConn()
+	}
 	socket, hasDescriptor := connection.(syscall.Conn)
 	if !hasDescriptor {
 		return false

@@ -26,7 +26,16 @@ const (
 	headerRetryInterval, headerWaitTimeout = 50 * time.Millisecond, 5 * time.Second
 )
 
-var errHeaderOverload = errors.New("too many connections have sent a long HTTP header")
+// crypto/tls buffers a handshake message of up to 256 KiB at any time. net/http needs the *tls.Conn itself, so package
+// tlsinput cannot limit that. Input that has not reached the server as a header or a body is charged to the same pool.
+const (
+	// maxTLSReadBytes bounds the read-ahead. freePendingBytes is that and one record.
+	maxTLSReadBytes, freePendingBytes = 20 << 10, 40 << 10
+	// The buffer of the longest message, with the framing of its records, grows to pendingFactor times its size.
+	maxPendingBytes, pendingFactor = 300 << 10, 3
+)
+
+var errHeaderOverload = errors.New("too many connections have sent a long HTTP header or TLS handshake message")
 
 // headerCharge is safe for concurrent use, because net/http also reads during a request.
 type headerCharge struct {
@@ -37,6 +46,8 @@ type headerCharge struct {
 	isExpected, isCharged, isClosed bool
 	readBytes                       int
 	records                         recordCounter
+	// acceptedBytes is the charge for an accepted header. pendingBytes of TLS have arrived since the server's last progress.
+	acceptedBytes, pendingBytes int
 }
 
 // ExpectHeader says that the next input is the header of an HTTP request, and ends the charge for the previous one.
@@ -47,10 +58,21 @@ func (c *Conn) AcceptHeader(fieldCount int) bool {
 	return c.setHeaderState(false, max(fieldCount-freeFieldCount, 0)*fieldBytes)
 }
 
+// RecordBodyProgress says that the handler has received a part of the request's body.
+func (c *Conn) RecordBodyProgress() {
+	c.header.mutex.Lock()
+	defer c.header.mutex.Unlock()
+	if c.header.pendingBytes > freePendingBytes {
+		c.chargeHeader(c.header.acceptedBytes)
+	}
+	c.header.pendingBytes = 0
+}
+
 func (c *Conn) setHeaderState(isExpected bool, byteCount int) bool {
 	c.header.mutex.Lock()
 	defer c.header.mutex.Unlock()
 	c.header.isExpected, c.header.readBytes = isExpected, 0
+	c.header.acceptedBytes, c.header.pendingBytes = byteCount, 0
 	return c.chargeHeader(byteCount)
 }
 
@@ -74,6 +96,9 @@ func (c *Conn) releaseHeader() {
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
+	if c.header.hold != nil && c.limits.isTLS {
+		buffer = buffer[:min(len(buffer), maxTLSReadBytes)]
+	}
 	count, err := c.Socket.Read(buffer)
 	if c.header.hold == nil || count == 0 {
 		return count, err
@@ -94,11 +119,18 @@ func (c *Conn) chargeInput(input []byte) bool {
 	defer h.mutex.Unlock()
 	if c.limits.isTLS {
 		h.readBytes += h.records.countDataBytes(input)
+		h.pendingBytes += len(input)
 	} else {
 		h.readBytes += len(input)
 	}
-	byteCount := (min(h.readBytes, maxHeaderReadBytes) - freeHeaderBytes) * headerFactor
-	return !h.isExpected || byteCount <= 0 || c.chargeHeader(byteCount)
+	byteCount := 0
+	if h.isExpected {
+		byteCount = max(min(h.readBytes, maxHeaderReadBytes)-freeHeaderBytes, 0) * headerFactor
+	}
+	if h.pendingBytes > freePendingBytes {
+		byteCount += min(h.pendingBytes, maxPendingBytes) * pendingFactor
+	}
+	return byteCount == 0 || c.chargeHeader(h.acceptedBytes+byteCount)
 }
 
 // recordCounter follows the framing of TLS. The parser gets nothing of a record before all of it has arrived.

@@ -29,7 +29,15 @@ const (
 	// A body of up to freeBodyBytes is neither charged to the input budget nor measured before it is decoded.
 	freeBodyBytes = 4 << 10
 	bodyTimeout   = time.Minute
+	// The number of codec slots bounds the memory for member names of up to maxUnreservedNameBytes.
+	maxUnreservedNameBytes = 32 << 10
 )
+
+// bodyLimits admits every valid request. Documents count toward its size, but the name of {"base64": "..."} does not.
+var bodyLimits = strictjson.Limits{
+	ArrayLength: api.MaxOperations, TokenCount: maxTokenCount, TokenBytes: maxSmallBodyBytes,
+	NameBytes: api.MaxTransactionBytes + maxSmallBodyBytes, RawNames: []string{"value", "patch"},
+}
 
 // runWithBody reads the request body within the user's limit and the input budget, and runs the operation.
 func (e *exchange) runWithBody(writer http.ResponseWriter, run operation) (any, error) {
@@ -155,14 +163,23 @@ func (e *exchange) readBody(source io.Reader) error {
 // decodeBody drops the body, because the gateway charges the decoded request to its own budget.
 func (e *exchange) decodeBody(message any) error {
 	defer e.dropBody()
-	err := e.runCodec(len(e.body), func() error {
+	nameBytes, decode := 0, func() error { return strictjson.Decode(e.body, message) }
+	err := e.runCodec(len(e.body), func() (err error) {
 		if len(e.body) > freeBodyBytes {
-			if err := strictjson.CheckSize(e.body, api.MaxOperations, maxTokenCount, "value", "patch"); err != nil {
-				return err
-			}
+			nameBytes, err = strictjson.CheckSize(e.body, bodyLimits)
 		}
-		return strictjson.Decode(e.body, message)
+		if err != nil || nameBytes > maxUnreservedNameBytes {
+			return err
+		}
+		return decode()
 	})
+	if err == nil && nameBytes > maxUnreservedNameBytes {
+		var reservation *fairshare.Reservation
+		if reservation, err = e.access.ReserveMemory(e.request.Context(), strictjson.NameFactor*nameBytes); err == nil {
+			err = e.runCodec(len(e.body), decode)
+			reservation.Release()
+		}
+	}
 	switch {
 	case err == nil:
 		return nil

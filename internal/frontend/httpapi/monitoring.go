@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -43,9 +44,31 @@ func chargeHeaders(next http.Handler) http.HandlerFunc {
 				panic(http.ErrAbortHandler)
 			}
 			defer accepted.ExpectHeader()
+			request.Trailer = nil // It is a map of the names that one field announces, and no handler uses trailers.
+			if request.ContentLength < 0 || request.ContentLength > freeBodyBytes {
+				copied := *request // The server inspects the type of its own request's body.
+				copied.Body = &observedBody{request.Body, request, accepted}
+				request = &copied
+			}
 		}
 		next.ServeHTTP(writer, request)
 	}
+}
+
+// observedBody reports its progress to accepted, and drops the trailer fields that net/http adds to request at its end.
+type observedBody struct {
+	io.ReadCloser
+	request  *http.Request
+	accepted *clientlistener.Conn
+}
+
+// Read implements io.Reader.
+func (b *observedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if b.request.Trailer = nil; count > 0 {
+		b.accepted.RecordBodyProgress()
+	}
+	return count, err
 }
 
 // NewMonitoringMux serves /metrics, /healthz and /readyz, and Go's profiles if hasPprof is set. clients decides who gets

@@ -1,9 +1,8 @@
 package respserver
 
 import (
-	"crypto/tls"
-
 	"github.com/tervola/quorate/internal/base/cpucache"
+	"github.com/tervola/quorate/internal/base/tlsinput"
 )
 
 // A connection of the main job sends a request every 0.5 s, so none of its memory is in a cache or the TLB when the next
@@ -18,12 +17,12 @@ type footprints struct{ read, write cpucache.Footprint }
 func (c *connection) findFootprints() (isComplete bool) {
 	read, write := &c.footprints.read, &c.footprints.write
 	read.AddObject(c.context)
-	secure, isTLS := c.stream.(*tls.Conn)
+	secure, isTLS := c.stream.(*tlsinput.Conn)
 	return !isTLS ||
-		read.AddObject(secure) && read.AddObject(secure, "rawInput", "buf") &&
-			read.AddObject(secure, "in", "cipher") && read.AddObject(secure, "in", "cipher", "aead") &&
-			write.AddObject(secure) &&
-			write.AddObject(secure, "out", "cipher") && write.AddObject(secure, "out", "cipher", "aead")
+		read.AddObject(secure) && read.AddObject(secure.Conn) && read.AddObject(secure.Conn, "rawInput", "buf") &&
+			read.AddObject(secure.Conn, "in", "cipher") && read.AddObject(secure.Conn, "in", "cipher", "aead") &&
+			write.AddObject(secure) && write.AddObject(secure.Conn) &&
+			write.AddObject(secure.Conn, "out", "cipher") && write.AddObject(secure.Conn, "out", "cipher", "aead")
 }
 
 // prefetchForQueue precedes readQueue.pushConnection. In an overload, the connection's turn comes much later.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/tlsinput"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
@@ -117,14 +118,14 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 	c.session.Output = c
 	c.outputHold = fairshare.Hold{Pool: &server.service.Output.Pool, Revoke: accepted.Abort}
 	if tlsConfig != nil {
-		c.stream = tls.Server(&c.socket, tlsConfig)
+		c.stream = tlsinput.NewServer(&c.socket, tlsConfig)
 	}
 	return c, c.socket.initialize(accepted.Socket, c)
 }
 
 func (c *connection) start(handshakeContext context.Context) {
 	c.accepted.OnDiscard(c.abort)
-	if secure, ok := c.stream.(*tls.Conn); ok {
+	if secure, ok := c.stream.(*tlsinput.Conn); ok {
 		c.setReadTimeout(true)
 		if err := secure.HandshakeContext(handshakeContext); err != nil {
 			c.finish(err)
@@ -198,7 +199,7 @@ func (c *connection) finish(err error) {
 		return
 	}
 	c.pipeline.waitForWeight(0)
-	if secure, ok := c.stream.(*tls.Conn); ok {
+	if secure, ok := c.stream.(*tlsinput.Conn); ok {
 		_ = secure.CloseWrite()
 	}
 	c.socket.waitForEmptyBacklog()

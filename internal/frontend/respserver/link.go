@@ -1,11 +1,11 @@
 package respserver
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"io"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/tlsinput"
 	"github.com/tervola/quorate/internal/frontend/linkserver"
 	"github.com/tervola/quorate/internal/frontend/service"
 )
@@ -39,7 +39,7 @@ func (l *linkConn) SetReadDeadline(deadline time.Time) error {
 }
 
 func (l *linkConn) GetPeerCertificates() []*x509.Certificate {
-	if secure, isTLS := l.connection.stream.(*tls.Conn); isTLS {
+	if secure, isTLS := l.connection.stream.(*tlsinput.Conn); isTLS {
 		return secure.ConnectionState().PeerCertificates
 	}
 	return nil

@@ -1,11 +1,11 @@
 package respserver
 
-import "crypto/tls"
+import "github.com/tervola/quorate/internal/base/tlsinput"
 
 // CountTLSConnections returns the number of open connections that this Server decrypts.
 func (s *Server) CountTLSConnections() (count int) {
 	for _, c := range s.registry.listConnections() {
-		if _, isTLS := c.stream.(*tls.Conn); isTLS {
+		if _, isTLS := c.stream.(*tlsinput.Conn); isTLS {
 			count++
 		}
 	}

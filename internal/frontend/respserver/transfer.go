@@ -2,7 +2,6 @@ package respserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net/netip"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/base/tlsinput"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
@@ -117,7 +117,7 @@ func (c *connection) exportConnection() {
 	if len(exported.Input) > 0 || countUnreadBytes(c.socket.descriptor) > 0 {
 		exported.InputAge, exported.InputContact = time.Since(c.inputAge.arrivedAfter), c.inputAge.contact
 	}
-	if secure, ok := c.stream.(*tls.Conn); ok {
+	if secure, ok := c.stream.(*tlsinput.Conn); ok {
 		c.socket.resumeReading()
 		exported.PlainText = &plainTextStream{Conn: secure, connection: c}
 	}
@@ -162,7 +162,7 @@ func (s *socket) resumeReading() {
 
 // plainTextStream implements Stream for a connection that the Server no longer reads.
 type plainTextStream struct {
-	*tls.Conn
+	*tlsinput.Conn
 	connection *connection
 }
 
