@@ -28,4 +28,4 @@ Two cases are refused. One is a copy at another path that is given the original'
 
 ## What remains
 
-A snapshot with the same inodes passes for the owner if the original has also left its recorded path.
+A snapshot with the same inodes passes for the owner if the original has left the parent directory of its recorded path, or is not mounted ([F1153](bugs/f1153-snapshot-deletes-original-log.md)).

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/tervola/quorate/internal/storage/diskio"
@@ -55,11 +56,23 @@ func recordLogOwner(root, target string) error {
 	return writeChecksummed(filepath.Join(target, logOwnerName), owner)
 }
 
-// isOtherDirectory reports whether o.Path is not root, and has root's link too. This tells an original from a snapshot of
-// its file system, which has the same inodes.
+// isOtherDirectory reports whether the owner is not root, and has the target of root's link too. This tells an original from a
+// snapshot of its file system, which has the same inodes. The original is at o.Path, or has been renamed in its parent.
 func (o logOwner) isOtherDirectory(root, link string) bool {
 	relativePath, err := filepath.Rel(root, link)
-	return err == nil && !isSameFile(o.Path, root) && isSameFile(filepath.Join(o.Path, relativePath), link)
+	if err != nil || isSameFile(o.Path, root) {
+		return false
+	}
+	// A move renames the link in root, but not in the original.
+	hasTarget := func(other string) bool {
+		return isSameFile(filepath.Join(other, relativePath), link) || isSameFile(GetLogPath(other), link)
+	}
+	siblings, _ := os.ReadDir(filepath.Dir(o.Path)) // The parent may be on another machine.
+	return hasTarget(o.Path) || slices.ContainsFunc(siblings, func(entry os.DirEntry) bool {
+		path := filepath.Join(filepath.Dir(o.Path), entry.Name())
+		sibling, err := describeOwner(path, link)
+		return err == nil && sibling.CurrentInode == o.CurrentInode && !isSameFile(path, root) && hasTarget(path)
+	})
 }
 
 // isLogOwner reports whether the data directory at root may change the target of link, which lies in it.

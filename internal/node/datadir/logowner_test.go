@@ -88,3 +88,37 @@ func TestCopyFromBeforeARepairDoesNotTakeTheRepairedLog(t *testing.T) {
 	_, err := LockWithLog(copyPath, "")
 	require.ErrorIs(t, err, ErrUnpaired)
 }
+
+// recordOwner replaces the record of the log of root. A test cannot create a snapshot, but it can record a copy's inode.
+func recordOwner(t *testing.T, root, recordedPath string) {
+	owner, err := describeOwner(root, GetLogPath(root))
+	require.NoError(t, err)
+	owner.Path = recordedPath
+	require.NoError(t, writeChecksummed(filepath.Join(GetLogPath(root), logOwnerName), owner))
+}
+
+func TestSnapshotLeavesTheOriginalLogUnchanged(t *testing.T) {
+	path := createLog(t, t.TempDir())
+	snapshotPath := copyDirectory(t, path)
+	recordOwner(t, snapshotPath, path)
+	requireSegment(t, GetLogPath(lockForTest(t, snapshotPath, "").Path))
+	requireSegment(t, GetLogPath(path))
+}
+
+func TestOriginalIsFoundAfterARenameInItsParent(t *testing.T) {
+	path := createLog(t, t.TempDir())
+	snapshotPath := copyDirectory(t, path)
+	require.NoError(t, os.Rename(path, path+".old"))
+	owner := readLogOwner(GetLogPath(snapshotPath))
+	require.True(t, owner.isOtherDirectory(snapshotPath, GetLogPath(snapshotPath)))
+	require.True(t, isLogOwner(path+".old", GetLogPath(path+".old")), "a copy in the same parent has another inode")
+}
+
+// The rest of F1153: the original has left its parent directory, and should keep its log.
+func TestKnownBugSnapshotTakesTheLogOfAMovedOriginal(t *testing.T) {
+	path := createLog(t, t.TempDir())
+	snapshotPath := copyDirectory(t, path)
+	renameDirectory(t, path)
+	recordOwner(t, snapshotPath, path)
+	require.True(t, isLogOwner(snapshotPath, GetLogPath(snapshotPath)))
+}
