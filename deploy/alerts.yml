@@ -130,7 +130,11 @@ groups:
           runbook: docs/operations/runbooks.md#set-aside-files
 
       - alert: QuorateScopeDegraded
-        expr: max by (job, scope) (quorate_scope_degraded) == 1
+        # The gauge misses a scope of which between 10% and 50% of the receipts are degraded.
+        expr: >
+          max by (job, scope) (quorate_scope_degraded) == 1
+          or sum by (job, scope) (rate(quorate_commits_total{reason!="none"}[2m]))
+          / sum by (job, scope) (rate(quorate_commits_total[2m])) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -16,6 +16,19 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[15m])', eval_time: 15m, exp_samples: []}
 
+  - name: the receipts alone show that a scope is degraded
+    interval: 30s
+    input_series:
+      - {series: 'quorate_scope_degraded{job="quorate",scope="strict"}', values: 0x20}
+      - {series: 'quorate_commits_total{job="quorate",scope="strict",reason="none"}', values: 0+70x20}
+      - {series: 'quorate_commits_total{job="quorate",scope="strict",reason="timeout"}', values: 0+30x20}
+      - {series: 'quorate_commits_total{job="quorate",scope="group_strict",reason="none"}', values: 0+95x20}
+      - {series: 'quorate_commits_total{job="quorate",scope="group_strict",reason="timeout"}', values: 0+5x20}
+    promql_expr_test:
+      - expr: count by (alertname, scope) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="QuorateScopeDegraded",scope="strict"}', value: 1}]
+
   - name: a cluster that is entirely down has no leader
     interval: 1m
     input_series:

@@ -62,6 +62,8 @@ type ReplicaStatus struct {
 }
 
 // ScopeStatus is the state of one scope. Its counters start at zero in each epoch.
+// Degraded, Rule and Reason describe the later of the step in force and the step that the recent receipts name.
+// TransitionCount counts only the monitor's and the operators' transitions.
 type ScopeStatus struct {
 	Name            string        `json:"name"`
 	Degraded        bool          `json:"degraded"`
@@ -99,7 +101,7 @@ type ScopeEvent struct {
 	Scope      string `json:"scope"`
 	Degraded   bool   `json:"degraded"`
 	Rule       string `json:"rule"`
-	// Reason is monitor or operator.
+	// Reason is monitor, operator or, if only the receipts show the change, timeout.
 	Reason  string `json:"reason"`
 	Replica string `json:"replica,omitempty"`
 	Detail  string `json:"detail"`

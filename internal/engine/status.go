@@ -24,6 +24,9 @@ const (
 // reports is what a leader keeps for its status and its log.
 type reports struct {
 	events []api.ScopeEvent
+	// steps holds the reported step of each scope by its name. It was last compared with the receipts at reviewedAt.
+	steps      map[string]*stepReport
+	reviewedAt host.Time
 	// inlineLogger limits the lines about inline scopes. It is nil until the first.
 	inlineLogger *slog.Logger
 	// encodedStatus may be reused until encodedUntil.
@@ -41,6 +44,7 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 	if l.placement.backlogWait == nil && l.handover == nil {
 		status.CancelledSuccessor = l.placement.cancelledSuccessor
 	}
+	l.reviewSteps(now)
 	status.Events = slices.Clone(l.reports.events)
 	status.Awaited, status.CopyTargets = map[uint64]api.NodeSet{}, map[uint64]api.NodeSet{}
 	for i := range state.Fences {
@@ -49,7 +53,7 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 		status.AwaitedHolders |= l.merger.ListAwaitedHolders(&state.Fences[i])
 	}
 	for _, tracked := range l.sequencer.Scopes.List() {
-		described := tracked.GetStatus(now)
+		described := l.describeScope(now, tracked)
 		if awaited := tracked.Monitor.GetAwaited(); awaited != 0 {
 			described.Replicas = state.ListNodeNames(awaited)
 		}
@@ -92,7 +96,7 @@ func (e *Engine) readEventTime() time.Time {
 	return e.view.Time.GetUpperBound(e.host.Now())
 }
 
-func (l *leader) recordEvent(event *monitor.Event) {
+func (l *leader) recordTransition(event *monitor.Event) {
 	h, r := l.engine.host, &l.reports
 	record := api.ScopeEvent{
 		UnixMicros: l.engine.readEventTime().Add(-event.Age).UnixMicro(), Scope: event.Scope,

@@ -28,7 +28,7 @@ func TestOnlyALargeStatusIsReused(t *testing.T) {
 	require.True(t, isCurrent())
 	require.True(t, isCurrent())
 
-	f.leader.recordEvent(&monitor.Event{Scope: strings.Repeat("ALL (a) AND ", largeStatusBytes/12)})
+	f.leader.recordTransition(&monitor.Event{Scope: strings.Repeat("ALL (a) AND ", largeStatusBytes/12)})
 	require.True(t, isCurrent())
 	require.False(t, isCurrent())
 	f.Time += largeStatusLifetime
@@ -39,8 +39,8 @@ func TestLogLimitsOnlyTheEventsOfInlineScopes(t *testing.T) {
 	const eventCount = 1000
 	f := newLeaderFixture(t)
 	for range eventCount {
-		f.leader.recordEvent(&monitor.Event{Scope: "ALL CLUSTER", ToStep: 1})
-		f.leader.recordEvent(&monitor.Event{Scope: "strict", ToStep: 1})
+		f.leader.recordTransition(&monitor.Event{Scope: "ALL CLUSTER", ToStep: 1})
+		f.leader.recordTransition(&monitor.Event{Scope: "strict", ToStep: 1})
 	}
 	require.Equal(t, eventCount, strings.Count(f.logOutput.String(), "scope=strict"))
 	inlineCount := strings.Count(f.logOutput.String(), `scope="ALL CLUSTER"`)

@@ -148,5 +148,5 @@ func (n *node) answerDigestCall(request *callRequest) api.ReplicaDigest {
 }
 
 func (c adminCluster) ListClients() api.ClientList {
-	return c.instance.data.frontend.RESP.ListClients()
+	return api.NewClientList(append(c.instance.data.frontend.RESP.ListConnections(), c.instance.node.httpClients.ListConnections()...))
 }

@@ -50,6 +50,7 @@ type historyService struct {
 	sampler      *history.Sampler
 	batches      []telemetry.Batch
 	members      history.MemberWatch
+	scopes       history.ScopeWatch
 }
 
 func newHistoryService(d *dataPlane) *historyService {
@@ -171,13 +172,7 @@ func (k *historyService) followMajority() {
 		}
 		if hasMajority == hadMajority && hasMajority == isCutOff {
 			isCutOff = !hasMajority
-			message := " reaches a majority of the members again"
-			if isCutOff {
-				message = " reaches no majority of the members"
-			}
-			k.store.AddEvent(api.ClusterEvent{
-				Kind: api.EventNode, Epoch: state.Epoch, Message: i.node.self.Name + message, IsRecovery: hasMajority,
-			})
+			k.store.AddMajorityEvent(i.node.self.Name, state.Epoch, hasMajority)
 		}
 		hadMajority = hasMajority
 	}
@@ -189,6 +184,7 @@ func (k *historyService) collectTelemetry(ctx context.Context, needsAdvice bool)
 	defer k.samplerMutex.Unlock()
 	type collection struct {
 		now             host.Time
+		scopes          []telemetry.ScopeSummary
 		batches         []telemetry.Batch
 		status          *api.LeaderStatus
 		lastFrameMillis int64
@@ -199,13 +195,19 @@ func (k *historyService) collectTelemetry(ctx context.Context, needsAdvice bool)
 		return
 	}
 	result, err := callOnLoop(d.instance.ctx, d.instance, d.engineLoop, func(done func(collection)) {
-		done(collection{d.engineLoop.Now(), k.recorder.Take(previous), d.engine.GetReplicaStatus(), d.engine.GetLastFrameMillis()})
+		done(collection{
+			d.engineLoop.Now(), d.engine.ReviewScopes(), k.recorder.Take(previous), d.engine.GetReplicaStatus(),
+			d.engine.GetLastFrameMillis(),
+		})
 	})
 	k.batches = result.batches
 	if err != nil {
 		return
 	}
 	k.sampler.AddBatches(result.now, result.batches, result.status, needsAdvice)
+	if result.status != nil {
+		k.scopes.ObserveScopes(k.store, result.now, result.status.Epoch, result.scopes)
+	}
 	k.hotKeys.AddBatches(result.now, result.batches, result.status != nil)
 	k.members.ObserveView(k.store, result.now, d.instance.view.Load())
 	if !d.frontend.Service.GetStats().Leader.IsSilent {

@@ -22,13 +22,14 @@ var (
 func (n *node) newHTTPServer() *http.Server {
 	idleHandler := n.newHandler(nil)
 	getLimits := func() (maxBusy, maxAge time.Duration) { return n.getMaxUnstampedWait(), n.getMaxClientDelay() }
-	server := httpapi.NewServer(httpapi.LimitConnectionAge(getLimits, func(writer http.ResponseWriter, request *http.Request) {
+	handler := n.httpClients.TrackRequests(func(writer http.ResponseWriter, request *http.Request) {
 		if current := n.instance.Load(); current != nil {
 			current.handler.ServeHTTP(writer, request)
 		} else {
 			idleHandler.ServeHTTP(writer, request)
 		}
-	}), n.logger)
+	})
+	server := httpapi.NewServer(httpapi.LimitConnectionAge(getLimits, handler), n.logger)
 	server.ConnContext = func(_ context.Context, connection net.Conn) context.Context {
 		accepted := clientlistener.AdoptHTTPConnection(connection)
 		accepted.ExpectHeader()

@@ -260,7 +260,7 @@ func (w sampleWriter) writeLeaderStatus(status *api.LeaderStatus) {
 		}
 	}
 	for _, scope := range status.Scopes {
-		w.writeFlag("quorate_scope_degraded", "1 if a later step than the first is in force.", scope.Degraded, "scope",
+		w.writeFlag("quorate_scope_degraded", "1 if a later step than the first is in force, or most receipts name one.", scope.Degraded, "scope",
 			scope.Name)
 		w.writeFlag("quorate_scope_unreachable", "1 while the scope's writes are refused.", scope.Unreachable, "scope",
 			scope.Name)

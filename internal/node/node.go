@@ -18,6 +18,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/httpapi"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
@@ -42,6 +43,7 @@ type node struct {
 	// clientTLS is Options.TLS with a limit on handshakes, which RESP and HTTP share.
 	clientTLS       *tls.Config
 	clientListeners []*clientlistener.Listener
+	httpClients     httpapi.Clients
 	scrub           scrubCounters
 	ioBudget        diskio.Budget
 	// setAsideBytes is the size of the rejected-* directories.

@@ -116,7 +116,7 @@ func (r *Router) describeOwnClients(operation string) []byte {
 	var result any
 	switch operation {
 	case api.AdminClientList:
-		list := r.server.ListClients()
+		list := api.NewClientList(append(r.server.ListConnections(), r.httpClients.ListConnections()...))
 		list.Node = name
 		result = list
 	case api.AdminSlowWrites:

@@ -134,7 +134,7 @@ func (r *Router) newHTTPServer(socket *net.TCPListener, limits *clientlistener.L
 	}
 	apiHandler := httpapi.New(config)
 	getLimits := func() (maxBusy, maxAge time.Duration) { return r.getMaxUnstampedWait(), r.getMaxInputAge() }
-	s.server = httpapi.NewServer(httpapi.LimitConnectionAge(getLimits, func(writer http.ResponseWriter, request *http.Request) {
+	handler := r.httpClients.TrackRequests(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Connection", "close") // Only reviewLogin keeps it open.
 		if clientlistener.IsAPIRequest(request) {
 			defer s.closeUnlessLoggedIn(request)
@@ -142,7 +142,8 @@ func (r *Router) newHTTPServer(socket *net.TCPListener, limits *clientlistener.L
 		} else {
 			monitoring.ServeHTTP(writer, request)
 		}
-	}), r.logger)
+	})
+	s.server = httpapi.NewServer(httpapi.LimitConnectionAge(getLimits, handler), r.logger)
 	s.server.ConnContext = newHTTPConnectionContext
 	s.server.ConnState = func(_ net.Conn, state http.ConnState) {
 		switch state {

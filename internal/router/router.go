@@ -24,6 +24,7 @@ import (
 	"github.com/tervola/quorate/internal/base/audit"
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/httpapi"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/frontend/service"
 	"github.com/tervola/quorate/internal/host"
@@ -87,6 +88,7 @@ type Router struct {
 	loop                          *eventloop.Loop
 	service                       *service.Service
 	server                        *respserver.Server
+	httpClients                   httpapi.Clients
 	backupNodes                   backupNodes
 	metrics                       *metrics
 	dialer                        *dialer

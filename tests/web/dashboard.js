@@ -244,6 +244,8 @@ try {
   await checkChartKeyboard();
   assert.match(await readChart("#latency-chart"), /p99[\d.]+ ms/);
   assert.match(await readChart("#lag-chart"), /c3[\d.]+ s/);
+  const lagColors = await page.locator("#lag-chart .u-series:not(:first-child) .u-marker").evaluateAll((markers) => markers.map((marker) => getComputedStyle(marker).borderColor));
+  assert.equal(new Set(lagColors).size, 10);
   await page.locator("#subject").selectOption("scopes:strict");
   assert.match(await readChart("#rate-chart"), /First step0Degraded[1-9]/);
 

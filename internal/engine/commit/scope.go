@@ -29,6 +29,8 @@ type Scope struct {
 	// IsRevocable and Proof are the immutable values of logentry.Entry.NeedsDecision and Proof for those transactions.
 	IsRevocable bool
 	Proof       *logentry.Proof
+	// RefusedCount counts the writes that were refused because the floor was unreachable.
+	RefusedCount uint64
 
 	steps []step
 	// nodes holds the data nodes for which the steps were compiled.
@@ -187,6 +189,17 @@ func (s *Scope) findReason(now host.Time, t *Transaction) api.Reason {
 	default:
 		return s.forcedReason
 	}
+}
+
+// CountReceiptsByStep returns the number of receipts for each step since the scope was compiled.
+func (s *Scope) CountReceiptsByStep() []uint64 {
+	counts := make([]uint64, len(s.steps))
+	for i := range s.steps {
+		for _, count := range s.steps[i].receiptCounts {
+			counts[i] += count
+		}
+	}
+	return counts
 }
 
 // GetStatus describes the scope.

@@ -42,6 +42,7 @@ func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
 		return nil
 	}
 	s.tracker.FailedWriteCount++
+	writeScope.RefusedCount++
 	cause := s.state.FormatNodes(writeScope.Monitor.Blocking)
 	if full := writeScope.Monitor.Blocking & s.DiskFullNodes; full != 0 {
 		cause += "; the disk is full on " + s.state.FormatNodes(full)

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -141,6 +142,14 @@ func listTracked(scopes map[string]*compiledScope) []*commit.Scope {
 // List returns the catalog's scopes and then the inline scopes in use.
 func (s *Scopes) List() []*commit.Scope {
 	return append(listTracked(s.named), listTracked(s.inline)...)
+}
+
+// ListNamed returns the catalog's scopes.
+func (s *Scopes) ListNamed() []*commit.Scope { return listTracked(s.named) }
+
+// FindTracked returns the element of List with name, which must exist.
+func (s *Scopes) FindTracked(name string) *commit.Scope {
+	return cmp.Or(s.named[name], s.inline[name]).scope
 }
 
 // TakeSentScopes returns, in the form of metadata.State.SentScopes, the scopes that writes have named since its last

@@ -2,9 +2,6 @@ package respserver
 
 import (
 	"cmp"
-	"maps"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,38 +26,21 @@ func newLabel(text []byte) *string { return new(string(text[:min(len(text), maxL
 
 func getLabel(label *atomic.Pointer[string]) string { return *cmp.Or(label.Load(), new("")) }
 
-// ListClients describes the open connections. It leaves Node empty.
-func (s *Server) ListClients() api.ClientList {
-	connections, now := s.registry.listConnections(), s.service.ReadClock()
-	groups := map[api.ClientGroup]*api.ClientGroup{}
-	for _, c := range connections {
+// ListConnections returns one group for each open connection.
+func (s *Server) ListConnections() (connections []api.ClientGroup) {
+	open, now := s.registry.listConnections(), s.service.ReadClock()
+	for _, c := range open {
 		owner, record := c.accepted.GetOwner(), &c.activity
-		key := api.ClientGroup{
+		connection := api.ClientGroup{
 			Address: owner.Address.String(), User: owner.User, Name: getLabel(&record.name), Library: getLabel(&record.library),
+			ConnectionCount: 1, CommandCount: record.commandCount.Load(), OutputBytes: c.socket.backlogBytes.Load(),
+			MaxAgeSeconds: int64((now - record.openedAt) / time.Second),
+			IdleSeconds:   int64(max(now-max(record.openedAt, host.Time(record.readAt.Load())), 0) / time.Second),
 		}
-		idleSeconds := int64(max(now-max(record.openedAt, host.Time(record.readAt.Load())), 0) / time.Second)
-		group := groups[key]
-		if group == nil {
-			group = new(key)
-			groups[key] = group
-			group.IdleSeconds = idleSeconds
-		}
-		group.ConnectionCount++
 		if c.pipeline.weight.Load() > 0 {
-			group.BusyCount++
+			connection.BusyCount = 1
 		}
-		group.CommandCount += record.commandCount.Load()
-		group.OutputBytes += c.socket.backlogBytes.Load()
-		group.MaxAgeSeconds = max(group.MaxAgeSeconds, int64((now-record.openedAt)/time.Second))
-		group.IdleSeconds = min(group.IdleSeconds, idleSeconds)
+		connections = append(connections, connection)
 	}
-	sorted := slices.SortedFunc(maps.Values(groups), func(a, b *api.ClientGroup) int {
-		return cmp.Or(cmp.Compare(b.ConnectionCount, a.ConnectionCount), strings.Compare(a.Address, b.Address),
-			strings.Compare(a.User, b.User), strings.Compare(a.Name, b.Name), strings.Compare(a.Library, b.Library))
-	})
-	list := api.ClientList{ConnectionCount: len(connections), Clients: []api.ClientGroup{}}
-	for _, group := range sorted[:min(len(sorted), api.MaxListedClients)] {
-		list.Clients = append(list.Clients, *group)
-	}
-	return list
+	return connections
 }

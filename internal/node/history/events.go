@@ -1,7 +1,6 @@
 package history
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,6 +31,8 @@ func (s *Store) AddEvent(event api.ClusterEvent) {
 		if scope.IsName(event.Transition.Scope) {
 			kind = KindTransition
 		}
+	} else if strings.HasPrefix(event.ID, refusalKeyPrefix) {
+		kind = KindTransition
 	}
 	// A node that applies the control log late reports an event that the others have long recorded.
 	if !s.hasKey(event.ID) {
@@ -42,7 +43,7 @@ func (s *Store) AddEvent(event api.ClusterEvent) {
 // DescribeTransition returns the event of a scope's transition in epoch.
 func DescribeTransition(epoch uint64, transition api.ScopeEvent) api.ClusterEvent {
 	event := api.ClusterEvent{
-		ID:         fmt.Sprintf("scope %d %d %.64s", epoch, transition.UnixMicros, transition.Scope),
+		ID:         fmt.Sprintf("%s%d %d %.64s", transitionKeyPrefix, epoch, transition.UnixMicros, transition.Scope),
 		UnixMillis: transition.UnixMicros / 1000, Kind: api.EventDegrade, Epoch: epoch, Transition: &transition,
 	}
 	verb := "degraded"
@@ -56,21 +57,6 @@ func DescribeTransition(epoch uint64, transition api.ScopeEvent) api.ClusterEven
 	}
 	event.Message = fmt.Sprintf("Scope %.200s %s to %.200s (%s)", transition.Scope, verb, transition.Rule, cause)
 	return event
-}
-
-// listLastTransitions returns the latest event of each named scope.
-func (s *Store) listLastTransitions() (events []api.ClusterEvent) {
-	records, _ := s.listAfter(0)
-	isListed := map[string]bool{}
-	for _, record := range slices.Backward(selectRecords(records, KindTransition)) {
-		name := record.Key[strings.LastIndexByte(record.Key, ' ')+1:]
-		var event api.ClusterEvent
-		if !isListed[name] && json.Unmarshal(record.Body, &event) == nil && event.Transition != nil {
-			events = append(events, event)
-		}
-		isListed[name] = true
-	}
-	return events
 }
 
 // ListChanges returns the events between two control states. Every node derives the same IDs from them.
@@ -125,6 +111,8 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	getName := func(member metadata.Member) string { return member.Name }
 	for _, member := range listMissing(previous.Members, next.Members, getName) {
 		if member.Demoting {
+			add(api.EventMembership, fmt.Sprint("demote ", member.Name, " ", member.Incarnation),
+				"%s is being demoted to a read replica, and no longer votes", member.Name)
 			continue
 		}
 		add(api.EventMembership, fmt.Sprint("left ", member.Name, " ", member.Incarnation), "%s has left the cluster",
@@ -133,6 +121,8 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	for _, member := range next.Members {
 		id := fmt.Sprint(member.Name, " ", member.Incarnation)
 		switch earlier := previous.FindMember(member.Name); {
+		case isDemoted(previous, &member):
+			add(api.EventMembership, "demoted "+id, "%s has been demoted to a read replica", member.Name)
 		case earlier == nil && member.Role == metadata.RoleReadReplica:
 			add(api.EventMembership, "join "+id, "%s is joining the cluster as a read replica", member.Name)
 		case earlier != nil && earlier.Role != member.Role && member.Role.IsVotingReplica():
@@ -147,7 +137,31 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 			events[len(events)-1].IsRecovery = true
 		}
 	}
+	for _, name := range listMissing(listFailedIndexes(next), listFailedIndexes(previous), func(name string) string { return name }) {
+		// Only administrators see this kind, also through a node of release 0.5.0, so the text may name the table.
+		add(api.EventOperator, fmt.Sprint("index ", name, " ", next.CatalogChangeCount),
+			"The build of the index %s has failed; 'quorate index list' has the cause", name)
+	}
 	return events
+}
+
+// isDemoted reports whether member is a read replica whose demotion was in progress in previous.
+func isDemoted(previous *metadata.State, member *metadata.Member) bool {
+	return member.Role == metadata.RoleReadReplica && slices.ContainsFunc(previous.ListMembersWithDemoted(),
+		func(earlier metadata.Member) bool { return earlier.Name == member.Name && earlier.Demoting })
+}
+
+// listFailedIndexes returns the text "INDEX of TABLE" for each index whose build or rebuild has failed.
+func listFailedIndexes(state *metadata.State) (names []string) {
+	for _, table := range state.Tables {
+		for _, failed := range table.FailedIndexes {
+			names = append(names, failed.Name+" of "+table.Name)
+		}
+		if table.Index != nil && table.Index.Failure != "" {
+			names = append(names, table.Index.Name+" of "+state.GetTable(table.Index.Parent).Name)
+		}
+	}
+	return names
 }
 
 func joinTableNames(state *metadata.State, tables []api.TableID) string {

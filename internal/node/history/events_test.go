@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -61,19 +60,15 @@ func TestCrashAndStopAreListedAtTheirTimes(t *testing.T) {
 
 func TestNewLeaderEndsTheDegradeOfItsPredecessor(t *testing.T) {
 	now := testTime
-	store, state := newTestStore(&now), newLeaderState(t, 2)
+	store := newTestStore(&now)
 	for _, name := range []string{"restored", "degraded"} {
 		store.AddEvent(DescribeTransition(1, api.ScopeEvent{Scope: name, Degraded: true, UnixMicros: now.UnixMicro()}))
 	}
-	sampler := NewSampler(store, monitor.Options{})
-	status := &api.LeaderStatus{Epoch: 2, Scopes: []api.ScopeStatus{
-		{Name: "restored", Rule: "ALL CLUSTER"}, {Name: "degraded", Degraded: true},
-	}}
+	var watch ScopeWatch
+	summaries := []telemetry.ScopeSummary{{Name: "restored", Rule: "ALL CLUSTER"}, {Name: "degraded", IsDegraded: true}}
 	for elapsed := 5 * time.Second; elapsed < 12*time.Second; elapsed += time.Second {
 		now = testTime.Add(elapsed)
-		passes := []telemetry.Observation{{Time: elapsed, Kind: telemetry.KindPassEnd}}
-		batch := telemetry.Batch{State: state, IsFirst: elapsed == 5*time.Second, Observations: passes}
-		sampler.AddBatches(elapsed, []telemetry.Batch{batch}, status, false)
+		watch.ObserveScopes(store, elapsed, 2, summaries)
 	}
 	require.Equal(t, []string{
 		"5s Scope restored restored to ALL CLUSTER (the leader of epoch 2 has begun at the first step)",

@@ -20,6 +20,9 @@ import (
 // maxCauseCount bounds the causes that the text of one outage names.
 const maxCauseCount = 3
 
+// cutOffKeyPrefix, a node's name, a space and a token form the ID of the event that the node reaches no majority.
+const cutOffKeyPrefix = "cut-off "
+
 // outageReport is the part of an outage that one leader has recorded.
 type outageReport struct {
 	telemetry.Outage
@@ -36,9 +39,38 @@ func (s *Store) addOutage(report outageReport) {
 
 func (r *outageReport) getID() string { return fmt.Sprint("outage ", r.Epoch, " ", r.StartMillis) }
 
-func (r *outageReport) listCauses() (causes []string) {
+// AddMajorityEvent records that the named node has lost or regained its contact with a majority of the members.
+func (s *Store) AddMajorityEvent(nodeName string, epoch uint64, hasMajority bool) {
+	event := api.ClusterEvent{
+		Kind: api.EventNode, Epoch: epoch, Message: nodeName + " reaches a majority of the members again", IsRecovery: true,
+	}
+	if !hasMajority {
+		event.ID, event.IsRecovery = cutOffKeyPrefix+nodeName+" "+newToken(), false
+		event.Message = nodeName + " reaches no majority of the members"
+	}
+	s.AddEvent(event)
+}
+
+// listCutOffNodes returns the nodes that have lost the majority during the report's interval.
+func (r *outageReport) listCutOffNodes(cutOffs []*Record) (names []string) {
+	for _, record := range cutOffs {
+		if record.UnixMillis >= r.StartMillis && (r.EndMillis == 0 || record.UnixMillis <= r.EndMillis) {
+			name, _, _ := strings.Cut(strings.TrimPrefix(record.Key, cutOffKeyPrefix), " ")
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (r *outageReport) listCauses(cutOffs []*Record) (causes []string) {
 	if r.IsFailover {
-		causes = append(causes, fmt.Sprintf("an election, after which %s began epoch %d", r.Leader, r.Epoch))
+		cause := fmt.Sprintf("an election, after which %s began epoch %d", r.Leader, r.Epoch)
+		if names := r.listCutOffNodes(cutOffs); len(names) > 0 {
+			cause = fmt.Sprintf("%s reached no majority of the members; then %s was elected for epoch %d",
+				strings.Join(names, ", "), r.Leader, r.Epoch)
+		}
+		causes = append(causes, cause)
 	}
 	if r.Cause != "" {
 		causes = append(causes, r.Cause)
@@ -62,7 +94,11 @@ func (s *Store) SetSilence(nodeName string, lastFrameMillis int64) {
 // ListOutages returns the outages, oldest first. The result is not nil.
 func (s *Store) ListOutages() []api.ClusterEvent {
 	records, _ := s.listAfter(0)
-	outages := joinReports(endOpenReports(decodeReports(records)))
+	reports := endOpenReports(decodeReports(records))
+	cutOffs := slices.DeleteFunc(records, func(record *Record) bool {
+		return record.Kind != KindEvent || !strings.HasPrefix(record.Key, cutOffKeyPrefix)
+	})
+	outages := joinReports(reports, cutOffs)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.silence.UnixMillis != 0 && (len(outages) == 0 || !outages[len(outages)-1].IsOngoing) {
@@ -108,7 +144,7 @@ func endOpenReports(reports []outageReport) []outageReport {
 }
 
 // joinReports makes one event of each report with those that continue it.
-func joinReports(reports []outageReport) []api.ClusterEvent {
+func joinReports(reports []outageReport, cutOffs []*Record) []api.ClusterEvent {
 	outages := []api.ClusterEvent{}
 	var causes []string
 	var previous outageReport
@@ -119,7 +155,7 @@ func joinReports(reports []outageReport) []api.ClusterEvent {
 			outages = append(outages, api.ClusterEvent{ID: report.getID(), UnixMillis: startMillis, Kind: api.EventOutage})
 			causes = nil
 		}
-		causes = append(causes, report.listCauses()...)
+		causes = append(causes, report.listCauses(cutOffs)...)
 		outage := &outages[len(outages)-1]
 		outage.Epoch, outage.EndUnixMillis, outage.IsOngoing = report.Epoch, report.EndMillis, report.EndMillis == 0
 		outage.Message = describeOutage(outage, causes)

@@ -3,7 +3,6 @@ package history
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -31,12 +30,10 @@ type Sampler struct {
 	// state is nil unless a sample is open. It began at startedAt, and its last pass was at passedAt.
 	state               *metadata.State
 	startedAt, passedAt host.Time
-	// epochStartedAt is the first pass since state was nil.
-	epochStartedAt host.Time
-	writes         WriteTotals
-	ruleCounts     map[string]uint64
-	lagMillis      map[string]float64
-	periods        map[string]*openPeriod
+	writes              WriteTotals
+	ruleCounts          map[string]uint64
+	lagMillis           map[string]float64
+	periods             map[string]*openPeriod
 }
 
 type openPeriod struct {
@@ -78,28 +75,7 @@ func (s *Sampler) AddBatches(now host.Time, batches []telemetry.Batch, status *a
 		s.addPeriods(s.convertTime(s.startedAt, now), s.convertTime(s.passedAt, now))
 	}
 	if isComplete {
-		s.addInheritedRestores(now, status)
 		s.addSample(now)
-	}
-}
-
-// addInheritedRestores ends the degrades of earlier epochs. A new monitor starts each scope at its first step, and so
-// reports no transition if that step is met.
-func (s *Sampler) addInheritedRestores(now host.Time, status *api.LeaderStatus) {
-	for _, last := range s.store.listLastTransitions() {
-		index := slices.IndexFunc(status.Scopes, func(current api.ScopeStatus) bool {
-			return current.Name == last.Transition.Scope && !current.Degraded && current.TransitionCount == 0
-		})
-		if index < 0 || last.Epoch >= status.Epoch {
-			continue
-		}
-		if rule := status.Scopes[index].Rule; last.Transition.Degraded || last.Transition.Rule != rule {
-			s.store.AddEvent(DescribeTransition(status.Epoch, api.ScopeEvent{
-				UnixMicros: 1000 * max(s.convertTime(s.epochStartedAt, now), last.UnixMillis+1),
-				Scope:      last.Transition.Scope, Rule: rule, Reason: last.Transition.Reason,
-				Detail: fmt.Sprintf("the leader of epoch %d has begun at the first step", status.Epoch),
-			}))
-		}
 	}
 }
 
@@ -110,7 +86,7 @@ func (s *Sampler) addBatch(now host.Time, batch *telemetry.Batch) {
 	s.estimator.AddBatch(batch)
 	if passes := batch.Observations; len(passes) > 0 {
 		if s.state == nil {
-			s.startedAt, s.epochStartedAt = passes[0].Time, passes[0].Time
+			s.startedAt = passes[0].Time
 		}
 		s.state = batch.State
 		s.passedAt = passes[len(passes)-1].Time

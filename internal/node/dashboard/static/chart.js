@@ -7,6 +7,16 @@ const OUTAGE_COLOR = "#cf222e30";
 const CURSOR_STEP_COUNT = 100;
 // The first colors are the Okabe-Ito palette, which readers with color blindness can distinguish.
 export const COLORS = ["#0072b2", "#e69f00", "#cc79a7", "#009e73", "#d55e00", "#56b4e9", "#999999", "#8c6bd1", "#a3a000"];
+// Multiples of this angle stay far apart on the circle of hues.
+const GOLDEN_ANGLE_DEGREES = 137.5;
+
+/**
+ * Returns a color that no other index has.
+ * @param {number} index
+ */
+export function getColor(index) {
+  return COLORS[index] ?? `hsl(${(index * GOLDEN_ANGLE_DEGREES) % 360} 75% ${index % 2 ? 38 : 58}%)`;
+}
 
 /**
  * @typedef {object} ChartOptions

@@ -1,4 +1,4 @@
-import { Chart, COLORS } from "./chart.js";
+import { Chart, COLORS, getColor } from "./chart.js";
 import { createElement, createTable, createText, getElement, getSelect, updateChildren, updateOptions } from "./dom.js";
 import { formatMillis, formatNumber, formatShare, formatTime } from "./format.js";
 import { computeRate, computeStrictShare, findEntry, findStats } from "./timeline.js";
@@ -71,7 +71,7 @@ export class HistoryView {
     const points = this.#timeline.listPoints();
     /** @type {(label: string, index: number, getValue: (sample: Sample) => number | null | undefined) => Line} */
     const createLine = (label, index, getValue) => ({
-      label, color: COLORS[index % COLORS.length], values: points.map(({ sample }) => (sample && getValue(sample)) ?? null),
+      label, color: getColor(index), values: points.map(({ sample }) => (sample && getValue(sample)) ?? null),
     });
     const [kind, name] = getSelect("subject").value.split(":");
     /** @type {(label: string, index: number, getValue: (stats: WriteStats, sample: Sample) => number | null | undefined) => Line} */
