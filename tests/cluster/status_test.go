@@ -30,17 +30,16 @@ const (
 // reportFixture compares the reports of three data nodes with the receipts of a steady load under watchedScope.
 type reportFixture struct {
 	*fixture
-	admin       *client.Client
-	lastReceipt atomic.Pointer[client.Receipt]
+	admin, retryingAdmin *client.Client
+	lastReceipt          atomic.Pointer[client.Receipt]
 }
 
 func startReportFixture(t *testing.T, options devcluster.Options) *reportFixture {
 	f := &reportFixture{fixture: &fixture{t: t, cluster: clustertest.StartCluster(t, options)}}
 	f.admin = f.connectClient("a3")
-	f.waitUntil("the scope exists", func() bool {
-		_, err := f.admin.CreateScope(t.Context(), watchedScope, watchedScopeText)
-		return err == nil
-	})
+	f.retryingAdmin = clustertest.NewClient(t, client.Options{Addresses: []string{f.getNode("a3").ClientAddress}})
+	_, err := f.retryingAdmin.CreateScope(t.Context(), watchedScope, watchedScopeText)
+	require.NoError(t, err)
 	var writers sync.WaitGroup
 	t.Cleanup(writers.Wait)
 	for i := range 8 {
@@ -188,7 +187,7 @@ func TestEventsListAFailedBuildAndADemotion(t *testing.T) {
 			return err == nil
 		})
 	}
-	_, err := f.admin.CreateIndex(t.Context(), client.IndexDefinition{
+	_, err := f.retryingAdmin.CreateIndex(t.Context(), client.IndexDefinition{
 		Table: "sailings", Name: "by_vessel", Fields: []string{"/vessel"}, Unique: true,
 	})
 	require.NoError(t, err)
@@ -198,7 +197,7 @@ func TestEventsListAFailedBuildAndADemotion(t *testing.T) {
 	f.moveLeader("a3")
 	f.runFault("slow-disk", "a4", "300ms")
 	f.waitForLastEvent(watchedTransition, "degraded")
-	_, err = f.admin.DemoteNode(t.Context(), "a4")
+	_, err = f.retryingAdmin.DemoteNode(t.Context(), "a4")
 	require.NoError(t, err)
 	f.waitForLastEvent("a4 (is joining|has been demoted)", "has been demoted to a read replica")
 	f.waitForLastEvent(watchedTransition, "restored to ALL CLUSTER")
