@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -318,6 +319,22 @@ type indexWrites struct {
 	offsets        map[indexKey]int
 	mappedCount    int
 	unmappedUnique []int
+	// deferred holds the duplicates that a later operation may yet remove.
+	deferred map[rowEntry]deferredDuplicate
+	// operationOffset and defersDuplicates describe the current edit.
+	operationOffset  int
+	defersDuplicates bool
+}
+
+// rowEntry is a unique entry of the row that has owner as its index.Entry.Value.
+type rowEntry struct {
+	indexKey
+	owner string
+}
+
+type deferredDuplicate struct {
+	offset    int
+	indexName string
 }
 
 type indexKey struct {
@@ -330,6 +347,43 @@ func (w *indexWrites) mapWrite(offset int) {
 		w.offsets = map[indexKey]int{}
 	}
 	w.offsets[indexKey{w.writes[offset].Table, string(w.writes[offset].Key)}] = offset
+}
+
+func (c *indexChange) getRowEntry() rowEntry {
+	return rowEntry{indexKey{c.definition.Table, string(c.Key)}, string(c.Value)}
+}
+
+func (w *indexWrites) deferDuplicate(change *indexChange) {
+	if w.deferred == nil {
+		w.deferred = map[rowEntry]deferredDuplicate{}
+	}
+	w.deferred[change.getRowEntry()] = deferredDuplicate{w.operationOffset, change.definition.Name}
+}
+
+func newDuplicateConflict(indexName string) *logentry.Conflict {
+	return newConflict(api.ConflictDuplicate, "another row has the same value in the unique index %q", indexName)
+}
+
+// findDeferredConflict follows the last operation, and returns the conflict of the first whose duplicate remains, or nil.
+func (w *indexWrites) findDeferredConflict() *logentry.Conflict {
+	if len(w.deferred) == 0 {
+		return nil
+	}
+	first := slices.MinFunc(slices.Collect(maps.Values(w.deferred)), func(a, b deferredDuplicate) int {
+		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.indexName, b.indexName))
+	})
+	conflict := newDuplicateConflict(first.indexName)
+	conflict.Operation = first.offset + 1
+	return conflict
+}
+
+// addOperation is addEdit for the operation at offset, whose key is key.
+//
+// A resubmission restores an expired row by a put with api.IfTombstone, so that the lost write can read it. Another row may have
+// taken its unique value since, which matters only if the transaction leaves that value in the restored row.
+func (w *indexWrites) addOperation(environment *Environment, operation *api.Operation, offset int, key *Key) *logentry.Conflict {
+	w.operationOffset, w.defersDuplicates = offset, operation.Condition == api.IfTombstone
+	return w.addEdit(environment, key)
 }
 
 // addEdit adds the changes of the edit of key, or returns why they fail. It names no other row.
@@ -363,10 +417,17 @@ func (w *indexWrites) addEdit(environment *Environment, key *Key) *logentry.Conf
 			} else if environment.RefreshOwner != nil {
 				owner.Value = environment.RefreshOwner(owner)
 			}
-			if isOfOtherRow := owner.Value.Found && !bytes.Equal(owner.Value.Data, change.Value); isOfOtherRow && change.isRemoval {
+			if change.isRemoval && len(w.deferred) > 0 {
+				delete(w.deferred, change.getRowEntry())
+			}
+			switch isOfOtherRow := owner.Value.Found && !bytes.Equal(owner.Value.Data, change.Value); {
+			case isOfOtherRow && change.isRemoval:
 				continue
-			} else if isOfOtherRow {
-				return newConflict(api.ConflictDuplicate, "another row has the same value in the unique index %q", change.definition.Name)
+			case isOfOtherRow && w.defersDuplicates:
+				w.deferDuplicate(&change)
+				continue
+			case isOfOtherRow:
+				return newDuplicateConflict(change.definition.Name)
 			}
 		}
 		if isWritten {

@@ -17,6 +17,7 @@ package evaluate
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -172,7 +173,7 @@ func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict
 		for i := range t.operations {
 			conflict := t.evaluateOperation(environment, i, &work)
 			if result := t.keys[i].edit; conflict == nil && result != nil && len(result.changes) > 0 {
-				conflict = indexed.addEdit(environment, &t.keys[i])
+				conflict = indexed.addOperation(environment, &t.operations[i], i, &t.keys[i])
 			}
 			if conflict != nil {
 				conflict.Operation = i + 1
@@ -184,7 +185,7 @@ func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict
 		}
 	}
 	if t.hasDocuments {
-		if conflict := t.checkWrittenBytes(); conflict != nil {
+		if conflict := cmp.Or(indexed.findDeferredConflict(), t.checkWrittenBytes()); conflict != nil {
 			return ttlCount, conflict
 		}
 		t.entry.Writes = append(t.entry.Writes, indexed.writes...)
