@@ -336,12 +336,16 @@ func (o *oracle) observeIndexes(table *metadata.Table, epoch uint64) {
 		if strings.Contains(failed.Cause, `"`) {
 			o.fail(CheckerIndex, "the control state quotes a row in the failure of index %s: %s", failed.Name, failed.Cause)
 		}
+		isProposed := false
 		for _, command := range o.proposedFailures {
 			proposed := o.indexes[command.FailIndex.ID]
 			if command.Epoch <= epoch && proposed != nil && proposed.Parent == failed.Parent && proposed.Name == failed.Name {
-				failed.Cause = command.FailIndex.Detail
+				isProposed, failed.Cause = true, command.FailIndex.Detail
 				o.addFailedIndex(failed)
 			}
+		}
+		if !isProposed {
+			o.fail(CheckerIndex, "the control state has a failure of index %s that no leader has proposed: %s", failed.Name, failed.Cause)
 		}
 	}
 }
