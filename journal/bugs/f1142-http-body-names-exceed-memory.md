@@ -8,7 +8,7 @@ Three bodies with one member name of 27 MiB killed a router. Neither request is 
 **Cause.** The check before decoding skipped values and patches, and counted only the number of other tokens. The decoder keeps a map of each object's names to find a repeated one,
 and an error copies the names on its path several times.
 
-**Fix.** That check now sums the names in values and patches, and rejects more than a transaction can hold. Above 32 KiB of them, decoding reserves 32 times their size from
+**Fix.** That check now sums the names in values and patches, and rejects more than a transaction can hold. Above 32 KiB of them, decoding reserves 40 times their size from
 [the reservation](../memory-reservation.md). A token outside a value may have 64 KiB, which exceeds every valid one.
 Decoding with repeated names allowed would need no map, but would also accept a repeated field of the request, which can lose a condition.
 

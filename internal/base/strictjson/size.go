@@ -10,7 +10,7 @@ import (
 )
 
 // NameFactor is what Decode allocates for each byte of members' names, in order to find a repeated one.
-const NameFactor = 32
+const NameFactor = 40
 
 // Limits bounds what Decode would allocate for a text, which can be a hundred times its size.
 type Limits struct {
