@@ -26,11 +26,16 @@ func ParsePointer(text string) (Pointer, error) {
 	if err := checkPointer(text); err != nil {
 		return nil, err
 	}
+	return splitPointer(text), nil
+}
+
+// splitPointer requires a text that checkPointer has accepted.
+func splitPointer(text string) Pointer {
 	pointer := make(Pointer, 0, strings.Count(text, "/"))
 	for token := range jsontext.Pointer(text).Tokens() {
 		pointer = append(pointer, token)
 	}
-	return pointer, nil
+	return pointer
 }
 
 func checkPointer(text string) error {
@@ -105,21 +110,30 @@ type Projection struct {
 	names [][]byte
 }
 
+// CheckProjection returns the error of ParseProjection. It splits no pointer into its tokens, which takes far longer.
+func CheckProjection[Text ~string | ~[]byte](pointers []Text) error {
+	if len(pointers) == 0 || len(pointers) > MaxFields {
+		return fmt.Errorf("FIELDS has %d pointers; the limit is 1 to %d", len(pointers), MaxFields)
+	}
+	for _, text := range pointers {
+		if err := checkPointer(string(text)); err != nil {
+			return fmt.Errorf("FIELDS: %w", err)
+		}
+	}
+	return nil
+}
+
 // ParseProjection returns the projection of 1 to MaxFields pointers. It ignores a repeated one.
 func ParseProjection[Text ~string | ~[]byte](pointers []Text) (*Projection, error) {
-	if len(pointers) == 0 || len(pointers) > MaxFields {
-		return nil, fmt.Errorf("FIELDS has %d pointers; the limit is 1 to %d", len(pointers), MaxFields)
+	if err := CheckProjection(pointers); err != nil {
+		return nil, err
 	}
 	projection := new(Projection)
 	isListed := make(map[string]bool, len(pointers))
 	for _, text := range pointers {
-		pointer, err := ParsePointer(string(text))
-		if err != nil {
-			return nil, fmt.Errorf("FIELDS: %w", err)
-		}
 		if !isListed[string(text)] {
 			isListed[string(text)] = true
-			projection.pointers = append(projection.pointers, pointer)
+			projection.pointers = append(projection.pointers, splitPointer(string(text)))
 			projection.names = append(projection.names, appendQuoted(nil, string(text)))
 		}
 	}

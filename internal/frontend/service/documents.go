@@ -13,8 +13,7 @@ import (
 // checkDocumentSyntax parses the patches, IF conditions and FIELDS of a request that is within the limits of Validate.
 func checkDocumentSyntax(request *api.Request) error {
 	if request.Fields != nil {
-		_, err := document.ParseProjection(request.Fields)
-		return err
+		return document.CheckProjection(request.Fields)
 	}
 	for i := range request.Operations {
 		if !request.Operations[i].ReadsDocument() {
