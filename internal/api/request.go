@@ -44,7 +44,7 @@ const (
 	KindVerify                          // Logs a digest marker; the receipt holds its position.
 	KindSwitchover                      // Key is the successor's name; answered when the handover starts.
 	KindCancel                          // As KindOutcome, and Since
-	KindPosition                        // Response.Version is a recent position, and Response.Value holds the LogEnds.
+	KindPosition                        // Response.Version is a recent position, and Response.Value is from EncodeTracedIndex.
 	KindStateVersion                    // Response.Value is the Version of the leader's control state, in decimal.
 	KindSnapshot                        // Snapshot. Response.GetSnapshotID is the result.
 	KindQuery                           // As KindRange, and Query. It needs ClusterVersion5.

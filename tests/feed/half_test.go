@@ -12,8 +12,8 @@ import (
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
-// Half of the data nodes commit with the witness's vote, but a change appears only once a majority has it (F908).
-func TestFeedOmitsWhatOnlyHalfOfTheDataNodesHave(t *testing.T) {
+// Half of the data nodes commit with the witness's vote, and every later leader has those writes (F1131).
+func TestFeedContinuesOnHalfOfTheDataNodes(t *testing.T) {
 	for _, groups := range []string{"a=1,b=1", "a=2,b=2"} {
 		t.Run(groups, func(t *testing.T) {
 			f := &fixture{Cluster: clustertest.StartCluster(t, devcluster.Options{Groups: groups}), t: t}
@@ -35,18 +35,11 @@ func TestFeedOmitsWhatOnlyHalfOfTheDataNodesHave(t *testing.T) {
 				return err == nil
 			})
 			for _, address := range f.addresses {
-				f.waitUntil("the node refuses", func() bool {
-					reply := f.sendRESP(address, "CHANGES "+query.After.String()+" TABLE bookings")
-					require.Empty(t, reply.GetField("changes").Elements)
-					return strings.Contains(reply.GetText(), "REFUSED the feed waits until a majority")
+				f.waitUntil("the node serves the write", func() bool {
+					changes := f.sendRESP(address, "CHANGES "+query.After.String()+" TABLE bookings").GetField("changes").Elements
+					return len(changes) > 0 && changes[0].GetField("key").GetText() == "later"
 				})
 			}
-
-			require.NoError(t, f.InjectFault("resume", strings.Join(pausedNames, ",")))
-			f.waitUntil("the feed has the write", func() bool {
-				page, err := half.GetChanges(t.Context(), query)
-				return err == nil && len(page.Changes) > 0 && page.Changes[0].Key == "later"
-			})
 		})
 	}
 }

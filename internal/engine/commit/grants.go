@@ -28,8 +28,6 @@ type Grants struct {
 	// redundantIndex is the part of SafeIndex that does not rest on the grant for one of two data nodes. One rollback
 	// can destroy the rest.
 	redundantIndex uint64
-	// majorityIndex is api.LogEnds.MajorityIndex.
-	majorityIndex uint64
 	// StampedIndex is metadata.View.StampedIndex. The leader sets it.
 	StampedIndex uint64
 
@@ -143,11 +141,7 @@ func (g *Grants) UpdateSafeIndex(durable *api.NodeIndexes) {
 	}
 	for i := range g.usable {
 		if open := &g.usable[i]; open.isLogGrant() && (open.Eligible.Count() > 1 || open.fingerprint == g.base.fingerprint) {
-			index := min(g.SafeIndex, open.Rule.FindIndex(durable, open.Eligible))
-			g.redundantIndex = max(g.redundantIndex, index)
-			if open.fingerprint == g.base.fingerprint && index >= g.startIndex {
-				g.majorityIndex = max(g.majorityIndex, index)
-			}
+			g.redundantIndex = max(g.redundantIndex, min(g.SafeIndex, open.Rule.FindIndex(durable, open.Eligible)))
 		}
 	}
 }

@@ -26,10 +26,8 @@ func (g *Grants) GetTracedIndex() uint64 {
 	return max(g.redundantIndex, min(g.SafeIndex, g.StampedIndex))
 }
 
-// GetLogEnds returns the limits of the change feed and the archive.
-func (t *Tracker) GetLogEnds() api.LogEnds {
-	return api.LogEnds{MajorityIndex: t.grants.majorityIndex, TracedIndex: t.grants.GetTracedIndex()}
-}
+// GetTracedIndex returns Grants.GetTracedIndex.
+func (t *Tracker) GetTracedIndex() uint64 { return t.grants.GetTracedIndex() }
 
 // IsSafeIndexOnOneNode reports whether some safe entries rest on the grant for one of two data nodes.
 func (t *Tracker) IsSafeIndexOnOneNode() bool { return t.grants.redundantIndex < t.grants.SafeIndex }

@@ -64,5 +64,6 @@ func (s *Sequencer) getLastPosition() api.Position {
 
 // sequencePosition answers with the time by which rows expire. A TTL that a client derives from it never ends early.
 func (s *Sequencer) sequencePosition() {
-	s.answerAtOnce(&api.Response{Version: s.getLastPosition(), UnixMillis: s.PassedMillis, Value: s.tracker.GetLogEnds().Encode()})
+	tracedIndex := api.EncodeTracedIndex(s.tracker.GetTracedIndex())
+	s.answerAtOnce(&api.Response{Version: s.getLastPosition(), UnixMillis: s.PassedMillis, Value: tracedIndex})
 }

@@ -1,5 +1,5 @@
 // Package feed serves CHANGES from a node's own log, and from the archive before that log. It serves the applied entries that
-// a majority has. Those are never rolled back and are the same on every node, so a cursor stays valid across nodes and
+// no failover can lose. Those are the same on every node, so a cursor stays valid across nodes and
 // failovers. See journal/change-feed.md and journal/feed-at-scale.md.
 package feed
 
@@ -64,7 +64,7 @@ type Cluster interface {
 // Feed implements nodebackend.Feed.
 type Feed struct {
 	log       Log
-	store     *majorityStore
+	store     *tracedStore
 	cluster   Cluster
 	consumers *consumers.Registry
 	// archiveReader is nil without an archive.
@@ -101,8 +101,8 @@ func (f *Feed) GetStats() Stats {
 
 // New returns a Feed.
 func New(log Log, store Store, cluster Cluster) *Feed {
-	limited := &majorityStore{Store: store}
-	limited.majority.Store(new(api.Position))
+	limited := &tracedStore{Store: store}
+	limited.traced.Store(new(api.Position))
 	limited.feed = &Feed{
 		log: log, store: limited, cluster: cluster, consumers: consumers.NewRegistry(cluster),
 		backlogReadSlots: fairshare.Queue{SlotCount: maxBacklogReads}, cache: chunkCache{store: limited, maxBytes: DefaultCacheBytes},
@@ -144,7 +144,7 @@ func (f *Feed) reportDiskError(err error, position api.Position) error {
 
 func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
 	blockDeadline := time.Now().Add(request.Block)
-	f.store.refreshEnd(ctx)
+	hasReachedLeader := f.store.refreshEnd(ctx)
 	if request.Acknowledged != nil {
 		return api.ChangesPage{Next: request.After}, f.advancePartitions(ctx, &request)
 	}
@@ -153,7 +153,7 @@ func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.Ch
 		return api.ChangesPage{}, err
 	}
 	reader := pageReader{Feed: f, request: request, page: api.ChangesPage{Next: request.After}}
-	reader.turn = fairshare.GetTurn(ctx)
+	reader.turn, reader.hasReachedLeader = fairshare.GetTurn(ctx), hasReachedLeader
 	table := f.getTables().findTable(request.Table)
 	if request.After == (api.Position{}) {
 		// A short page must not end among the writes of an earlier table of that name.
@@ -189,12 +189,16 @@ func (r *pageReader) fillPage(ctx context.Context, blockDeadline time.Time) (err
 		(applied.Index < request.After.Index || applied.Epoch < request.After.Epoch) {
 		err = r.store.newBehindError(request.After, applied)
 	}
-	if err == nil && r.page.Next == request.After {
-		err = r.checkLeader(ctx)
-	} else if err == nil && len(r.page.Changes) == 0 {
-		err = r.checkLag(ctx)
+	switch {
+	case err != nil || len(r.page.Changes) > 0:
+		return err
+	case r.hasReachedLeader && request.Block == 0:
+		return r.checkLagMark()
+	case r.page.Next == request.After:
+		return r.checkLeader(ctx)
+	default:
+		return r.checkLag(ctx)
 	}
-	return err
 }
 
 // findLatestWrite sets latestIndex and latestFoundAt, unless they are set.

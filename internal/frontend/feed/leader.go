@@ -41,13 +41,18 @@ func (f *Feed) checkLeader(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.markLeaderPosition(response.Version)
+	return f.checkLagMark()
+}
+
+// markLeaderPosition replaces the lagMark's position, if the node has applied that.
+func (f *Feed) markLeaderPosition(position api.Position) {
 	mark := &f.lagMark
 	mark.mutex.Lock()
 	defer mark.mutex.Unlock()
-	applied := f.store.GetApplied()
-	if !applied.Less(mark.position) {
+	if applied := f.store.GetApplied(); !applied.Less(mark.position) {
 		_ = f.checkApplied(applied) // It ends behindSince, unless the previous position was overdue.
-		mark.position, mark.isOverdue = response.Version, false
+		mark.position, mark.isOverdue = position, false
 		mark.markedAt = time.Now()
 		if mark.overdueTimer == nil {
 			mark.overdueTimer = time.AfterFunc(lagTimeout, func() { _ = f.checkBehindSince() })
@@ -55,7 +60,13 @@ func (f *Feed) checkLeader(ctx context.Context) error {
 			mark.overdueTimer.Reset(lagTimeout)
 		}
 	}
-	return f.checkApplied(applied)
+}
+
+// checkLagMark returns a refusal if the lagMark's position is overdue.
+func (f *Feed) checkLagMark() error {
+	f.lagMark.mutex.Lock()
+	defer f.lagMark.mutex.Unlock()
+	return f.checkApplied(f.store.GetApplied())
 }
 
 // checkApplied requires the mutex of the lagMark.

@@ -25,6 +25,8 @@ type pageReader struct {
 	byteCount int
 	// turn is taken only while the page has a change, so no blocked consumer holds one.
 	turn *fairshare.Turn
+	// hasReachedLeader says that the lagMark has had a position of the leader since the command began.
+	hasReachedLeader bool
 	// needsTurn says that the next entry would make the page large.
 	needsTurn bool
 	// latestIndex is the last write that was logged but not applied at latestFoundAt, or 0.

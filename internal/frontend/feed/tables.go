@@ -12,8 +12,7 @@ type tableIndex struct {
 	byName map[string]*metadata.Table
 	// clientTableNames lacks the dropped and the internal tables.
 	clientTableNames map[api.TableID]string
-	// mayCommitOnHalf says that the number of data nodes is even.
-	mayCommitOnHalf bool
+	hasTwoDataNodes  bool
 }
 
 // getTables returns the present control state.
@@ -29,8 +28,7 @@ func (f *Feed) getTables() *tableIndex {
 
 func newTableIndex(state *metadata.State) *tableIndex {
 	tables := &tableIndex{State: state, byName: map[string]*metadata.Table{}, clientTableNames: map[api.TableID]string{}}
-	nodeCount := state.GetTopology().GetNodes().Count()
-	tables.mayCommitOnHalf = nodeCount > 0 && nodeCount%2 == 0
+	tables.hasTwoDataNodes = state.GetTopology().GetNodes().Count() == 2
 	for i := range state.Tables {
 		table := &state.Tables[i]
 		tables.byName[table.Name] = table

@@ -36,7 +36,7 @@ func (c *call) readArchive(request archive.ReadRequest) ([]byte, error) {
 		return nil, err
 	}
 	// While one of two data nodes serves alone, a failover can still lose the last entries that it has applied.
-	appliedIndex = min(appliedIndex, api.DecodeLogEnds(&position).TracedIndex)
+	appliedIndex = min(appliedIndex, api.DecodeTracedIndex(&position))
 	batch, err := source.ReadBatch(request, appliedIndex, position.Version.Index)
 	if err != nil {
 		return nil, err

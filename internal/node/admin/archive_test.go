@@ -29,7 +29,7 @@ func (c archiveCluster) GetBackupSource() *backup.Source { return c.source }
 
 func (archiveCluster) Execute(_ context.Context, request *api.Request) (api.Response, error) {
 	if request.Kind == api.KindPosition {
-		return api.Response{Version: api.Position{Epoch: 1, Index: 2}, Value: api.LogEnds{TracedIndex: 1}.Encode()}, nil
+		return api.Response{Version: api.Position{Epoch: 1, Index: 2}, Value: api.EncodeTracedIndex(1)}, nil
 	}
 	return api.Response{}, nil
 }
