@@ -316,6 +316,7 @@ func (l *leader) observeProgress(now host.Time) {
 	l.reviewGrants(now)
 	l.grants.UpdateSafeIndex(&l.progress.Durable)
 	l.grants.StampedIndex = e.view.StampedIndex
+	e.sender.WithheldIndex = l.grants.GetTracedIndex() + 1
 	l.tracker.ConfirmationDelay = l.confirmations.updateDelay(now, &e.view)
 	l.reviewGrants(now)
 	l.batcher.unreplicated.Release(l.grants.SafeIndex)

@@ -7,7 +7,7 @@ and an export from the archive had the lost write, but none of 100 later `ALL CL
 
 **Cause.** A node gave the archiver every applied entry, as in [F908](f908-feed-publishes-a-lost-write.md).
 
-**Fix.** A batch ends at the leader's traced index, below which no failover loses an entry. [Where the feed and the archive end](../feed-majority.md) says why that is not the feed's limit.
+**Fix.** A batch ends at the leader's traced index, below which no failover loses an entry. [Where the feed and the archive end](../feed-majority.md) has the options.
 
 **Cost.** While one of two data nodes serves alone, a write reaches the archiver only after the witness has a disk stamp that covers it.
 

@@ -13,6 +13,7 @@ The read replica noticed that its history had diverged, and set its files aside,
 A first fix let only a node of a log grant return a frame. Six of the next 20,000 seeds failed with it, 1010058271, 1010064116, 1010065051, 1010070063, 1010075502 and 1010076220: while the history still contains the frame, a node that keeps it has not diverged.
 
 **Test.** `TestSeedsInWhichANodeRestartsWithADestroyedFrame` and `TestOracleKeepsAReturnedFrameWhoseApplierHasLeftTheLogGrants`.
+Since [F1130](f1130-read-replica-publishes-a-lost-write.md), the first seed's read replica no longer gets the frame. `TestReadReplicaThatRestartsWithADestroyedFrameDiverges` has that execution with one data node.
 
 ## Review
 

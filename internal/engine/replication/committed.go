@@ -58,7 +58,11 @@ func (s *Sender) getSendLimit(target *subscriber) uint64 {
 	if !target.isReadReplica {
 		return math.MaxUint64
 	}
-	return max(s.log.committed.received.LastIndex, s.log.Applied.Index)
+	lastIndex := max(s.log.committed.received.LastIndex, s.log.Applied.Index)
+	if s.WithheldIndex != 0 {
+		return min(lastIndex, s.WithheldIndex-1)
+	}
+	return lastIndex
 }
 
 // announceCommitted sends a read replica the notice that follows its frames, if that has changed. Each heartbeat repeats

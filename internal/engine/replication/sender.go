@@ -16,6 +16,9 @@ import (
 
 // Sender streams a reconciled log to the replicas that name this node as their source, for one epoch.
 type Sender struct {
+	// WithheldIndex, unless 0, is the first index that no read replica may receive yet. The leader sets it.
+	WithheldIndex uint64
+
 	log         *Log
 	epoch       uint64
 	self        api.NodeID

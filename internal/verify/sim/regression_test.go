@@ -158,13 +158,13 @@ func TestFinalRequestsWaitForGateway(t *testing.T) {
 }
 
 // A node outside the log grants restarts with a frame that the rollback of its sole holder has destroyed. It must set its
-// files aside if a later epoch drops that frame.
+// files aside if a later epoch drops that frame, as in TestReadReplicaThatRestartsWithADestroyedFrameDiverges.
 func TestSeedsInWhichANodeRestartsWithADestroyedFrame(t *testing.T) {
 	t.Parallel()
-	for seed, divergenceCount := range map[uint64]int{1010022082: 1, 1010058271: 0, 1010064116: 0, 1010065051: 0, 1010070063: 0} {
+	for _, seed := range []uint64{1010022082, 1010058271, 1010064116, 1010065051, 1010070063} {
 		result := RunSeed(seed, nil)
 		require.Nil(t, result.Failure)
-		require.Equal(t, divergenceCount, result.EventCounts["history_diverged"], "seed %d", seed)
+		require.Zero(t, result.EventCounts["history_diverged"], "seed %d", seed)
 	}
 }
 
