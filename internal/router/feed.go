@@ -25,8 +25,9 @@ const (
 	backlogSlotCount, userBacklogSlotCount = 128, 16
 	// discardSlotCount bounds the large pages that are being read for a watch or a search.
 	discardSlotCount, userDiscardSlotCount = 4, 2
-	// changesReplyTimeout is how long a node may be silent beyond BLOCK. It exceeds the node's wait for a leader.
-	changesReplyTimeout = 5 * time.Second
+	// sharedReplyTimeout is how long a node may be silent beyond the BLOCK of a command that consumers share. It exceeds the
+	// node's wait for a leader. A consumer's own fetch ends with its client, and may wait much longer for its turn at the node.
+	sharedReplyTimeout = 5 * time.Second
 )
 
 // feed reads the change feed from the nodes.
@@ -204,8 +205,9 @@ func newChangesCommand(request *api.ChangesRequest) *relayedCommand {
 			arguments = append(arguments, request.Acknowledged[offset].String())
 		}
 	}
-	return &relayedCommand{
-		text: resp.AppendCommand(nil, arguments...), isRepeatable: true, page: new(api.ChangesPage),
-		replyTimeout: request.Block + changesReplyTimeout,
+	command := &relayedCommand{text: resp.AppendCommand(nil, arguments...), isRepeatable: true, page: new(api.ChangesPage)}
+	if isShared := request.Block > 0 || request.Acknowledged != nil; isShared {
+		command.replyTimeout = request.Block + sharedReplyTimeout
 	}
+	return command
 }

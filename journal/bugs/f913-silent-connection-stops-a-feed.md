@@ -6,7 +6,7 @@
 
 **Cause.** A relayed command waited for its reply as long as the router used that node. The probes that judge the node use another connection. The same held for the shared saves of partitions' cursors, and for `ADMIN` and `LOSSES`, each of which kept one of its user's slots.
 
-**Fix.** Every read and write of a relayed command has a deadline: `BLOCK` plus 5 s for `CHANGES`, and a minute for the others. It measures silence, so a large page on a slow link, or one that waits for its turn in the router, is not affected.
+**Fix.** Every read and write of a relayed command has a deadline: `BLOCK` plus 5 s for a shared `CHANGES`, and [a minute](f1132-router-abandons-a-queued-page.md) for the others. It measures silence, so a large page on a slow link, or one that waits for its turn in the router, is not affected.
 A command that changes nothing is repeated once, on a new connection and with twice the timeout, in case the node was only busy. After that it gets `REFUSED`, so the consumers of a shared command learn of it too. An administrative change gets `UNKNOWN`.
 This replaces the separate timeout of commands for one particular node.
 

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -27,4 +28,15 @@ func TestRouterRefusesChangesIfEveryConnectionFallsSilent(t *testing.T) {
 	proxy.delayText(sharedCommandText)
 	reply := dialAsUser(t, router, "app").runLine("CHANGES $ TABLE bookings BLOCK 60000")
 	require.Regexp(t, "^REFUSED .* has been silent for", reply.GetText())
+}
+
+// A page may wait for its turn at the node, and a repetition would start at the end of that queue (F1132).
+func TestRouterAwaitsASlowPageOfOneConsumer(t *testing.T) {
+	const fetchText = "BLOCK\r\n$1\r\n0\r\n"
+	direct, proxy, router := startProxiedNode(t)
+	direct.requireSuccess("PUT bookings k v")
+	consumer := dialAsUser(t, router, "app")
+	release := proxy.delayText(fetchText)
+	time.AfterFunc(17*time.Second, release) // Two attempts of a shared command take 15 s.
+	require.Len(t, consumer.requireSuccess("CHANGES 0:0 TABLE bookings").GetField("changes").Elements, 1)
 }
