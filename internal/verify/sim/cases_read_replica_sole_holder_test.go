@@ -55,3 +55,11 @@ func TestReadReplicaThatRestartsWithADestroyedFrameDiverges(t *testing.T) {
 	s.waitForLeader(2)
 	s.requireCondition(func() bool { return s.eventCounts["history_diverged"] == 1 })
 }
+
+// The read replica used to get such a frame, and set its control records aside just as it became a voter (F884).
+func TestSeedInWhichAReadReplicaIsPromotedAfterARollback(t *testing.T) {
+	t.Parallel()
+	result := RunSeed(1010268758, nil)
+	require.Nil(t, result.Failure)
+	require.Zero(t, result.EventCounts["history_diverged"])
+}
