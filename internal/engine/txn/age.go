@@ -19,7 +19,7 @@ func (s *Sequencer) checkAge(r *prefetchedRequest) *api.Error {
 		return nil
 	}
 	if r.Since != (api.Position{}) && !s.isUnusedID(r, r.findResubmittedTable(s.catalog)) {
-		if err := cmp.Or(r.checkResubmission(s.catalog), s.checkSince(r.Since)); err != nil {
+		if err := cmp.Or(r.checkResubmission(s.catalog), s.checkSince(r)); err != nil {
 			return err
 		}
 	}
@@ -32,7 +32,8 @@ func (s *Sequencer) checkAge(r *prefetchedRequest) *api.Error {
 	return nil
 }
 
-func (s *Sequencer) checkSince(since api.Position) *api.Error {
+func (s *Sequencer) checkSince(r *prefetchedRequest) *api.Error {
+	since := r.Since
 	// This also keeps a request out of every epoch before that of its Since, on which resolveTables relies.
 	if s.getLastPosition().Less(since) {
 		return newSinceError(api.CodeErr, since, fmt.Sprint("is beyond the end of this cluster's log, ", s.getLastPosition()))
@@ -44,6 +45,11 @@ func (s *Sequencer) checkSince(since api.Position) *api.Error {
 		s.host.CountEvent("stale_since_refused")
 		return newSinceError(api.CodeUnknown, since,
 			"is older than the remembered request IDs: this attempt had no effect, but an earlier one may have")
+	}
+	// A client that has logged in again may resend a request of the former user, whose record has another key.
+	if since.Less(r.owner.CreatedAfter) && s.state.WasUserDropped(r.GetIDOwner()) {
+		return newSinceError(api.CodeUnknown, since,
+			"precedes this user: this attempt had no effect, but one by a dropped user with its name may have")
 	}
 	return nil
 }

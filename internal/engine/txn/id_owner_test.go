@@ -77,3 +77,28 @@ func TestRecreatedUserHasItsOwnLostWrites(t *testing.T) {
 	require.Equal(t, api.OutcomeLost, response.Outcome)
 	require.Equal(t, lostPosition.Index+1, response.Version.Index)
 }
+
+// F1170.
+func TestResendByARecreatedUserIsNoNewRequest(t *testing.T) {
+	f := newFixture(t)
+	f.setOwner(metadata.UserIdentity{}, false)
+	add := newOwnedAdd()
+	add.Since = f.sequencer.getLastPosition()
+	createdAfter := f.commitBatch(f.prefetch(add)).Receipt.Position
+	f.applyAll()
+
+	state := *f.sequencer.state
+	state.DroppedUsers = []metadata.DroppedUser{{Name: "app"}}
+	state.Users = []metadata.User{{Name: "app", UserIdentity: metadata.UserIdentity{KeySalt: 1, CreatedAfter: createdAfter}}}
+	f.sequencer.SetState(&state, func(*metadata.Fence) api.NodeSet { return 0 })
+	cancel := api.Request{Kind: api.KindCancel, User: "app", ID: testID, Since: add.Since}
+	outcome := api.Request{Kind: api.KindOutcome, User: "app", ID: testID, Since: add.Since}
+	for _, request := range []api.Request{add, cancel, outcome} {
+		err := f.commitBatch(f.prefetch(request)).Error
+		require.NotNil(t, err, request.Kind)
+		require.Equal(t, api.CodeUnknown, err.Code)
+		require.Equal(t, api.ErrorStaleSince, err.Reason)
+	}
+	add.Since = createdAfter
+	require.Equal(t, []int64{2}, f.commitBatch(f.prefetch(add)).Receipt.Results)
+}

@@ -20,7 +20,7 @@ var (
 		"the request ID was reused: it belongs to a write with other operations; choose a new ID").WithReason(
 		api.ErrorReusedID)
 	errCancelled = api.Errorf(api.CodeAborted,
-		"CANCEL or an earlier REFUSED or ABORTED has cancelled the request ID, so no write with it takes effect; "+
+		"CANCEL or an earlier REFUSED, ABORTED or ERR has cancelled the request ID, so no write with it takes effect; "+
 			"retry with a new ID").WithReason(api.ErrorCancelled)
 	// A resubmission has other conditions than its request, so it would take the recorded conflict for its own.
 	errEarlierConflict = api.Errorf(api.CodeAborted, "a resend by its client has ended in CONFLICT").WithReason(
@@ -214,7 +214,7 @@ func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 	if response.Outcome == api.OutcomeNotFound {
 		err := s.checkIDOwner(r)
 		if err == nil && r.Since != (api.Position{}) {
-			err = s.checkSince(r.Since)
+			err = s.checkSince(r)
 		}
 		if err != nil {
 			response = &api.Response{Error: err}
