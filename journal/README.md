@@ -60,6 +60,8 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Member roles](member-roles.md) | Voting replicas and recipients of the log |
 | [Components and wiring](components-and-wiring.md) | The parts of the control plane, one wiring for the server and the simulator, and scripted tests |
 | [Data plane structure](data-plane-structure.md) | One state machine without I/O |
+| [The invariant of a resubmission](resubmission-oracle.md) | What `losses --resubmit` promises, and how the simulator checks it |
+| [Where the feed and the archive end](feed-majority.md) | The traced index, while half of the data nodes serve |
 | **Monitor** | |
 | [Degrade policy](degrade-policy.md) | Policies compared on recorded traces; why a stall and a failure cannot both be handled best |
 | [Scope holds](scope-holds.md) | Three designs against flapping; why the limit belongs to the scope, short stalls are only skipped, and transitions have two counts |
@@ -120,6 +122,9 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Limits on the leader](leader-limits.md) | Conditions on large values; shares of waiters, scopes and grants |
 | [Floods of small requests](pipeline-window.md) | A window for pipelines; a rate for new scope texts; slow prefetches |
 | [One machine](one-machine.md) | What limits ten nodes that share cores and a disk |
+| [One reservation for work in progress](memory-reservation.md) | Bytes are reserved before they are allocated; what keeps a share of its own |
+| [The memory of evaluation](evaluation-memory.md) | Edits, prefetches, expiry and builds; why gateways still resend a request whose leader has died |
+| [What the fixes of 0.6.0 cost](cost-of-fixes-0.6.0.md) | The main job and the documents workload against 0.5.0 |
 | **Clients and operation** | |
 | [Why RESP](why-resp.md) | Redis's protocol with other commands |
 | [Delayed attempts](delayed-attempts.md) | The arrival times of 0.4.0, which final errors replaced |
@@ -173,6 +178,9 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Routine operation](routine-operation.md) | Reloading TLS files, resetting a password and acknowledging a loss |
 | [Upgrades](upgrades.md) | A cluster version, reason codes, and the write gap of a rolling restart |
 | [Ambiguous input](ambiguous-input.md) | Flags, sizes, passwords and names that were misread; rights on a dropped table |
+| [The owner of a separate log](log-owner.md) | How a copy of a data directory is told from its original |
+| [The owner of an archive](archive-owner.md) | Histories, and the anchors of `prune` |
+| [What a restore or a recovery keeps](recovered-state.md) | Each field of the control state: carried, continued or reset |
 | **Checking** | |
 | [Simulator](simulator.md) | The oracle, and the bugs that it found |
 | [Safeguard removal](safeguard-removal.md) | What notices the removal of each safeguard |
