@@ -2,14 +2,14 @@
 //
 //	report       = version omitted_index
 //	id           = version index [is_unused]
-//	resubmission = version index newer_key_hashes:list changed_sum_key_hashes:list [run:u64]
+//	resubmission = version index newer_key_hashes:list changed_sum_key_hashes:list [run:u64 [newer_version...]]
 //	write chunk  = version part                 the key's suffix is record_hash:u64 chunk_number:u8
 //	receipt      = version                      a chunk's key without a suffix
 //	record       = unix_millis id[16] id_text is_generated fingerprint:u64 scope rule operation_count operation... results:list
 //	               [table_ids:list [is_abridged]]
 //
 // An operation is encoded as in package forward, with its value uncompressed. The fields in brackets are written from
-// cluster version 4 on, and is_abridged from version 5 on.
+// cluster version 4 on, is_abridged from version 5 on, and newer_version, a position for each newer key, from version 6 on.
 package lostwrite
 
 import (
@@ -230,13 +230,19 @@ type Resubmission struct {
 	ChangedSumKeyHashes []uint64
 	// Run is 0, or a random number that tells concurrent resubmissions of one write apart.
 	Run uint64
+	// NewerVersions is empty, or has an element for each of NewerKeyHashes: the counter's last version that may follow the
+	// lost write in the original order. It is zero if an unknown ADD may have followed that version.
+	NewerVersions []api.Position
 }
 
 // Encode returns the row's value.
 func (r *Resubmission) Encode() []byte {
 	value := wire.AppendList(wire.AppendList(EncodeIndex(r.LostIndex), r.NewerKeyHashes), r.ChangedSumKeyHashes)
-	if r.Run != 0 {
+	if r.Run != 0 || len(r.NewerVersions) > 0 {
 		value = wire.AppendFixed64(value, r.Run)
+	}
+	for _, version := range r.NewerVersions {
+		value = wire.AppendPosition(value, version)
 	}
 	return value
 }
@@ -244,9 +250,14 @@ func (r *Resubmission) Encode() []byte {
 // DecodeResubmission is the inverse of Resubmission.Encode.
 func DecodeResubmission(value []byte) (Resubmission, error) {
 	reader := wire.NewReader(value)
-	decoded := Resubmission{readIndex(reader), wire.ReadList[uint64](reader), wire.ReadList[uint64](reader), 0}
+	decoded := Resubmission{readIndex(reader), wire.ReadList[uint64](reader), wire.ReadList[uint64](reader), 0, nil}
 	if reader.Len() > 0 {
 		decoded.Run = reader.Fixed64()
+	}
+	if reader.Len() > 0 {
+		for range decoded.NewerKeyHashes {
+			decoded.NewerVersions = append(decoded.NewerVersions, reader.Position())
+		}
 	}
 	return decoded, reader.Err()
 }

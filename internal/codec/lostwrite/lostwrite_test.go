@@ -58,7 +58,7 @@ func TestAssemblerReturnsOnlyWholeRecords(t *testing.T) {
 func FuzzDecodeRecord(f *testing.F) {
 	f.Add(newRecord([]byte("v")).Encode())
 	f.Add(EncodeIndex(1))
-	f.Add((&Resubmission{1, []uint64{2}, []uint64{3}, 4}).Encode())
+	f.Add((&Resubmission{1, []uint64{2}, []uint64{3}, 4, []api.Position{{Epoch: 5, Index: 6}}}).Encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if index, err := DecodeIndex(input); err == nil {
 			require.LessOrEqual(t, len(EncodeIndex(index)), len(input))

@@ -54,7 +54,7 @@ type modelCluster struct {
 
 func newModelCluster() *modelCluster {
 	state := &metadata.State{
-		ClusterVersion: api.ClusterVersion4, Epoch: 2,
+		ClusterVersion: api.ClusterVersion6, Epoch: 2,
 		Tables: []metadata.Table{{ID: 1, Name: "t"}, {ID: 2, Name: string(lostTable)}},
 		Losses: []metadata.Loss{{Epoch: 1, AfterIndex: afterIndex, Tables: []api.TableID{1}, IsListed: true}},
 	}
@@ -470,16 +470,4 @@ func TestReceiptWithoutARecordIsListedForItsUser(t *testing.T) {
 		require.Empty(t, list.Gaps, user)
 		require.Len(t, slices.DeleteFunc(list.Writes, func(w lostlist.Write) bool { return !w.Abridged }), expectedCount, user)
 	}
-}
-
-// The first run precedes a gateway's report. No write is newer than the put, so it should be resubmitted.
-func TestKnownBugF1055PutIsSkippedAfterAddsOutOfOrder(t *testing.T) {
-	c := newModelCluster()
-	c.last = api.Position{Epoch: 2}
-	c.reportWrite(afterIndex+2, "", true, newOperation(api.OpAdd, 0, 0))
-	c.resubmitAll(t)
-	c.reportWrite(afterIndex+1, "", true, newOperation(api.OpAdd, 0, 0))
-	c.reportWrite(afterIndex+3, "", true, newOperation(api.OpPut, 0, 1))
-	require.Contains(t, c.resubmitAll(t)[2].Reason, "has the newer version")
-	require.Equal(t, [keyCount]string{"2"}, c.listValues())
 }

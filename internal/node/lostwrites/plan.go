@@ -14,9 +14,10 @@ import (
 
 // A key is newer than a lost write if its row or its tombstone has a later version, unless that version is the
 // resubmission of an earlier lost write, also of an earlier epoch. A put, patch or delete of a newer key skips the whole
-// transaction. An ADD applies to a newer counter, within its bounds, unless a newer put or delete has replaced it; that
-// counter stays newer. Every written key gets a guard: a condition that it is still as it was read, or for a newer
-// counter that nothing has replaced it since.
+// transaction. An ADD applies to a newer counter, within its bounds, unless a newer put or delete has replaced it; its
+// mark then names the version that was newer, which may itself prove to be the resubmission of a lost ADD. Every written
+// key gets a guard: a condition that it is still as it was read, or for a newer counter that clients keep changing, that
+// nothing has replaced it since.
 //
 // An expiry is no write of a client, and follows the lost writes. So a write is judged by the row that has expired. If it
 // needs that row's value, the transaction first restores the row, which expires again unless the write prevents that.
@@ -24,12 +25,17 @@ import (
 // restoredTTLSeconds is the shortest TTL.
 const restoredTTLSeconds = 1
 
+// maxCounterConflictCount failures of a newer counter's IFVERSION guard show that clients are adding to it.
+const maxCounterConflictCount = 2
+
 type writePlan struct {
 	operations []api.Operation
 	// guardedOffsets holds the operations whose condition is a guard.
 	guardedOffsets []int
 	// restores holds the guarded puts of expired rows, until planWrite has moved them to the start of operations.
 	restores []api.Operation
+	// counterHashes holds the key hash of each newer counter with an IFVERSION guard, by its offset in the lost write.
+	counterHashes map[int]uint64
 	lostwrite.Resubmission
 }
 
@@ -45,7 +51,7 @@ type keyUse struct {
 }
 
 func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
-	plan := &writePlan{operations: slices.Clone(write.Operations)}
+	plan := &writePlan{operations: slices.Clone(write.Operations), counterHashes: map[int]uint64{}}
 	plan.LostIndex = write.position.Index
 	plan.Run = r.run
 	results := write.Results
@@ -132,7 +138,8 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	if err != nil || (!use.isWritten && !usesExpiredRow) {
 		return err // The leader evaluates the conditions.
 	}
-	isNewer, err := r.isNewer(current.version, hash, lost)
+	newerVersion, err := r.findNewerVersion(current.version, hash, lost)
+	isNewer := newerVersion != api.Position{}
 	switch {
 	case err != nil:
 		return err
@@ -144,8 +151,7 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	case !meetsCondition(first, &current):
 		return newSkipError("the condition on key %.128q of table %q fails now", first.Key, first.Table)
 	case isNewer:
-		plan.NewerKeyHashes = append(plan.NewerKeyHashes, hash)
-		return r.planNewerCounter(plan, use, lost)
+		return r.planNewerCounter(plan, use, lost, current.version, newerVersion)
 	}
 	if use.isPatched || (use.isWritten && !use.isReplaced && !use.hasLostCounter(&current)) {
 		plan.ChangedSumKeyHashes = append(plan.ChangedSumKeyHashes, hash)
@@ -198,42 +204,80 @@ func (p *writePlan) restoreRow(use *keyUse, expired *currentRow) error {
 	return nil
 }
 
-// isNewer reports whether the write at version, of the key with hash, is newer than the write at lost.
-func (r *resubmitter) isNewer(version api.Position, hash uint64, lost api.Position) (bool, error) {
-	if !lost.Less(version) {
-		return false, nil
+// findNewerVersion returns the last write up to version, of the key with hash, that is newer than the write at lost, or
+// zero if there is none.
+func (r *resubmitter) findNewerVersion(version api.Position, hash uint64, lost api.Position) (api.Position, error) {
+	for lost.Less(version) {
+		earlier, err := r.findResubmission(version)
+		if earlier == nil || !earlier.lostPosition.Less(lost) {
+			return version, err
+		}
+		offset := slices.Index(earlier.NewerKeyHashes, hash)
+		if offset < 0 {
+			break
+		}
+		if len(earlier.NewerVersions) == 0 {
+			return version, nil
+		}
+		previous := earlier.NewerVersions[offset]
+		if previous == (api.Position{}) || !previous.Less(version) {
+			return version, nil
+		}
+		version = previous
 	}
-	earlier, err := r.findResubmission(version)
-	if earlier == nil || !earlier.lostPosition.Less(lost) {
-		return true, err
-	}
-	return slices.Contains(earlier.NewerKeyHashes, hash), nil
+	return api.Position{}, nil
 }
 
-// planNewerCounter lets the ADDs of the write at lost apply to a counter that only ADDs have changed since.
-func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost api.Position) error {
+// planNewerCounter lets the ADDs of the write at lost apply to a counter that only ADDs have changed since. The counter is
+// at version, and newerVersion is the result of findNewerVersion.
+func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost, version, newerVersion api.Position) error {
 	first := &plan.operations[use.firstOffset]
+	hash := hashKey(use.table, first.Key)
+	storesVersions := r.state.GetClusterVersion() >= api.ClusterVersion6
+	guardsVersion := storesVersions && r.counterConflictCounts[hash] < maxCounterConflictCount
+	if guardsVersion { // That guard does not have the leader verify this node's tombstone.
+		if err := r.awaitLeadersLog(); err != nil {
+			return err
+		}
+	}
 	tombstone, err := r.cluster.ReadTombstone(use.table, first.Key)
 	if err != nil {
 		return err
 	}
 	replacedAt := tombstone.Version
-	isNewer, err := r.isNewer(replacedAt, hashKey(use.table, first.Key), lost)
+	newerReplacement, err := r.findNewerVersion(replacedAt, hash, lost)
 	switch {
 	case err != nil:
 		return err
-	case isNewer:
+	case newerReplacement != api.Position{}:
 		return newSkipError("key %.128q of table %q has a newer put or delete at %v", first.Key, first.Table, replacedAt)
 	case first.Condition == api.IfVersion:
 	case lost.Epoch < r.state.UpgradeEpoch: // An earlier put has left no tombstone.
 		return newSkipError("key %.128q of table %q has changed since the loss, which precedes cluster version 4, "+
 			"so it may have a newer put", first.Key, first.Table)
+	case guardsVersion:
+		first.Condition, first.Version = api.IfVersion, version
+		plan.counterHashes[use.firstOffset] = hash
 	default:
-		first.Condition = api.IfLastReplaced
-		first.Version = replacedAt
+		first.Condition, first.Version = api.IfLastReplaced, replacedAt
+		newerVersion = api.Position{}
 	}
 	plan.guardedOffsets = append(plan.guardedOffsets, use.firstOffset)
+	plan.NewerKeyHashes = append(plan.NewerKeyHashes, hash)
+	if storesVersions {
+		plan.NewerVersions = append(plan.NewerVersions, newerVersion)
+	}
 	return nil
+}
+
+// countCounterConflict follows each response to a transaction of plan.
+func (r *resubmitter) countCounterConflict(plan *writePlan, reply *api.Error) {
+	if reply == nil || reply.Code != api.CodeConflict {
+		return
+	}
+	if hash, isGuarded := plan.counterHashes[reply.Conflict.Operation-1-len(plan.restores)]; isGuarded {
+		r.counterConflictCounts[hash]++
+	}
 }
 
 // hasLostCounter reports whether the ADDs start from the same value as in the lost write. An absent key counts as 0.

@@ -68,6 +68,8 @@ type resubmitter struct {
 	earlier     earlierLosses
 	// run is lostwrite.Resubmission.Run.
 	run uint64
+	// counterConflictCounts holds the failed guards of newer counters by key hash. No concurrent task changes it.
+	counterConflictCounts map[uint64]int
 }
 
 // ResubmitWrites repeats a page of lost writes in their original order. After an error it is safe to call again.
@@ -88,7 +90,7 @@ func ResubmitWithScheduler(
 		return page, err
 	}
 	r := &resubmitter{table: t, cluster: cluster, scheduler: scheduler, scope: []byte(cmp.Or(query.Scope, "majority"))}
-	r.run = scheduler.DrawRandom()
+	r.run, r.counterConflictCounts = scheduler.DrawRandom(), map[uint64]int{}
 	if r.resubmitted, err = t.readResubmissions(); err != nil {
 		return page, err
 	}
