@@ -1,15 +1,21 @@
-# F1054: a node with a rejected image applies a frame that an earlier rollback has lost
-
-Open. It is not known whether the product or the oracle should change.
+# F1054: a node with a rejected image applied a frame that an earlier rollback had lost
 
 **Found by** simulator seed 2000002811.
 
-**How it shows.** One of two data nodes serves alone, and rolls back to a recent image, which loses frame 65. Seconds later it gets a second image, from just before that rollback. The disk check rejects it, and the node rejoins as a new incarnation.
-Before the next election it applies frame 65 from that log, although the history has left it. The oracle's `apply_order` fails.
+**How it showed.** One of two data nodes served alone, and rolled back to a recent image, which lost frame 65. Seconds later it got a second image, from just before that rollback. The disk check rejected it, and the node rejoined as a new incarnation.
+Before the next election it applied frame 65 from that log, although the history that it knew had left it. It was not caught up, so it served no read from that store.
 
-**What is known.** The node is not caught up, and counts toward no rule. In a run with that one check disabled, it stopped at the next election and rejoined as a third incarnation. No other check failed, but the run ended in need of `recover`, and so skipped some.
-The oracle allows such a frame on a node outside the log grants, but judges that by the member and not by its incarnation.
+**Cause.** A log was compared with the history only once a leader was elected, but applied up to its own commit index at any time. Two first directed tests missed it. The image needs a later frame that carries the lost one's commit index.
 
-**Attempts.** Two directed tests with both images did not reproduce it: there the node removed the frames without applying them. I did not find the difference, and did not change the oracle.
+| Option | Verdict |
+|---|---|
+| Excuse the apply in the oracle | Rejected: the node knows that the frame is lost |
+| Stop with `ErrDiverged` at once | Rejected on paper: the node would give up its vote in the middle of a failover |
+| **Apply nothing while the known history ends below the commit index** | Chosen. The node still sets its files aside at the election |
 
-**Test.** `TestKnownBugF1054RejectedImageAppliesAFrameOutsideTheHistory` runs the seed.
+The oracle had an error too. It accepted that `ErrDiverged` only from a node outside the log grants, but a new incarnation is in them at once, without having confirmed anything.
+It now also accepts it from a later incarnation of the node on which that frame was destroyed. The check of the apply order is unchanged.
+
+**Cost.** None.
+
+**Test.** `TestRejectedImageAppliesNoFrameOutsideTheHistory`.

@@ -20,7 +20,9 @@ const (
 type applier struct {
 	running  bool
 	diskFull bool
-	startAt  host.Time
+	// hasDiverged says that Reconcile will stop the node once a leader is elected. Until then the node keeps its vote.
+	hasDiverged bool
+	startAt     host.Time
 	// exhausted is the last range in which no whole frame was found.
 	exhausted indexRange
 	// previewedIndex is the last result of storage.Store.PreviewFrames.
@@ -41,7 +43,7 @@ func (l *Log) advanceApply(now host.Time) (deadline host.Time) {
 		firstIndex = max(firstIndex, l.applier.previewedIndex+1)
 	}
 	pending := indexRange{firstIndex, commitIndex}
-	if l.applier.running || l.rebuilding || commitIndex < firstIndex || pending == l.applier.exhausted {
+	if l.applier.running || l.rebuilding || l.applier.hasDiverged || commitIndex < firstIndex || pending == l.applier.exhausted {
 		return deadline
 	}
 	if now < l.applier.startAt {

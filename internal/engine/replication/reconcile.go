@@ -58,10 +58,17 @@ func (l *Log) FindHistoryEnd(history metadata.History) api.Position {
 	return l.Applied
 }
 
+// hasCommittedOutside reports whether history has left the log below CommitIndex. An old disk image can hold such frames.
+// A history that does not yet reach beyond the log's last epoch proves nothing.
+func (l *Log) hasCommittedOutside(history metadata.History) bool {
+	return len(history) > 0 && history[len(history)-1].Epoch > l.Last.Epoch && l.FindHistoryEnd(history).Index < l.CommitIndex
+}
+
 // Reconcile reports whether the log is a prefix of the history of view's elected leader. If it is not,
 // Reconcile takes the next step toward that: frames outside the history move to orphan logs or are dropped.
 func (l *Log) Reconcile(now host.Time, view *metadata.View) bool {
 	state := view.State
+	l.applier.hasDiverged = l.hasCommittedOutside(state.History)
 	if state.Leader == api.NoNode || state.Epoch < l.Last.Epoch {
 		return false
 	}

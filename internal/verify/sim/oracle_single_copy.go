@@ -31,6 +31,7 @@ func (o *oracle) revertDestroyedFrames(n *node) {
 	for _, frame := range o.frames {
 		if frame.first.Index > storedIndex && isDestroyed(frame) && o.state.History.Contains(frame.first) {
 			frame.isDestroyed = true
+			frame.destroyedOn, frame.destroyedIncarnation = n, o.getIncarnation(n)
 		}
 	}
 	for _, firstIndex := range slices.Backward(slices.Sorted(maps.Keys(o.appliedFrames))) {
@@ -94,10 +95,12 @@ func (s *simulation) isInLogGrant(n *node) bool {
 }
 
 // mayHaveDiverged reports whether n, outside the log grants, has applied a destroyed frame, or has one in its log that
-// was committed and has left the history. It must drop any other frame without an error.
+// was committed and has left the history. A later incarnation of the frame's holder, which has it from a rejected image,
+// has confirmed nothing under any grant. n must drop any other frame without an error.
 func (o *oracle) mayHaveDiverged(n *node) bool {
 	for _, frame := range o.frames {
-		if !frame.isDestroyed || o.isInLogGrant(n) || o.state.History.Contains(frame.first) ||
+		isFromRejectedImage := frame.destroyedOn == n && o.getIncarnation(n) > frame.destroyedIncarnation
+		if !frame.isDestroyed || (o.isInLogGrant(n) && !isFromRejectedImage) || o.state.History.Contains(frame.first) ||
 			!containsPosition(n.disk.log.frames, frame.first) {
 			continue
 		}
@@ -140,4 +143,12 @@ func (o *oracle) rebuildAppliedVersions() {
 			}
 		}
 	}
+}
+
+// getIncarnation returns 0 if n is not a member.
+func (s *simulation) getIncarnation(n *node) uint64 {
+	if member := n.getMember(); member != nil {
+		return uint64(member.Incarnation)
+	}
+	return 0
 }
