@@ -205,7 +205,8 @@ func (l *leader) forwardMirroredWrites(now host.Time, s *stream, batch *forward.
 	l.sendToMirror(now, mirror, &s.mirror, &forward.Mirror{
 		Stream: batch.Stream, Node: s.node, Sequence: batch.Sequence, Writes: writes,
 	})
-	s.mirror.forwarded, s.mirror.forwardedSequence = cloneRetainedWrites(writes), batch.Sequence
+	s.mirror.forwarded = l.mirrors.transfer.cloneWrites(writes, l.engine.config.Options.MaxMirrorCopyBytes)
+	s.mirror.forwardedSequence = batch.Sequence
 }
 
 // sendToMirror completes message, and abridges some of its writes in place.
@@ -257,7 +258,7 @@ func (e *Engine) receiveMirrorAnswer(from api.NodeID, payload []byte) error {
 	}
 	e.host.CountEvent("writes_mirrored")
 	s.mirror.retainer = l.recipients.requireMirror(e.host.Now(), retainer, s.mirror.receiptIndex)
-	l.mirrors.transfer.addCopies(s.mirror.retainer, s.mirror.forwarded)
+	l.mirrors.transfer.addCopies(s.mirror.retainer, s.mirror.forwarded, e.config.Options.MaxMirrorCopyBytes)
 	if answer.Sequence >= s.mirror.forwardedSequence {
 		s.mirror.forwarded = nil
 	}

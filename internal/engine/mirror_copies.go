@@ -8,6 +8,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -18,8 +19,6 @@ import (
 // See journal/bugs/f926-mirror-ends-before-the-loss.md.
 
 const (
-	// maxMirrorCopyBytes is what one gateway retains by default. Beyond it, a list keeps awaiting a mirror that has ended.
-	maxMirrorCopyBytes = 128 << 20
 	// mirrorCopyOverheadBytes approximates the memory of a copy beyond its record.
 	mirrorCopyOverheadBytes = 64
 	// One message of copies ends before maxTransferBytes, unless it has only one.
@@ -52,11 +51,18 @@ func getCopyBytes(write *forward.RetainedWrite) int {
 	return len(write.Record) + mirrorCopyOverheadBytes
 }
 
-// cloneRetainedWrites returns writes without their references to a payload.
-func cloneRetainedWrites(writes []forward.RetainedWrite) []forward.RetainedWrite {
+// cloneWrites returns writes without their references to a payload. Values get only half of maxBytes, so that a few
+// large ones displace no write from the list.
+func (t *mirrorTransfer) cloneWrites(writes []forward.RetainedWrite, maxBytes int) []forward.RetainedWrite {
 	writes = slices.Clone(writes)
+	totalBytes := t.copyBytes
 	for i := range writes {
-		writes[i].Record = bytes.Clone(writes[i].Record)
+		write := &writes[i]
+		if totalBytes+getCopyBytes(write) > maxBytes/2 {
+			write.Record = lostwrite.AbridgeRecord(write.Record)
+		}
+		write.Record = bytes.Clone(write.Record)
+		totalBytes += getCopyBytes(write)
 	}
 	return writes
 }
@@ -69,15 +75,15 @@ func (set *recipientSet) requireMirror(now host.Time, gateway metadata.Gateway, 
 	return r
 }
 
-// addCopies records that r retains writes. At the limit it drops r's oldest, which a replica is likeliest to have stored.
-func (t *mirrorTransfer) addCopies(r *recipient, writes []forward.RetainedWrite) {
+// addCopies records that r retains writes. Above maxBytes it drops r's oldest, which a replica is likeliest to have stored.
+func (t *mirrorTransfer) addCopies(r *recipient, writes []forward.RetainedWrite, maxBytes int) {
 	mirrored := &r.mirrored
 	for i := range writes {
 		mirrored.copies.PushBack(writes[i])
 		mirrored.lastIndex = max(mirrored.lastIndex, writes[i].Index)
 		t.copyBytes += getCopyBytes(&writes[i])
 	}
-	for t.copyBytes > maxMirrorCopyBytes && mirrored.copies.Len() > 0 {
+	for t.copyBytes > maxBytes && mirrored.copies.Len() > 0 {
 		mirrored.omittedIndex = max(mirrored.omittedIndex, t.popCopy(r).Index)
 	}
 }
@@ -147,7 +153,7 @@ func (l *leader) receiveTransferAnswer(now host.Time, from api.NodeID, retainer 
 	}
 	l.engine.host.CountEvent("writes_mirrored_again")
 	successor := l.recipients.requireMirror(now, retainer, 0)
-	t.addCopies(successor, t.writes)
+	t.addCopies(successor, t.writes, l.engine.config.Options.MaxMirrorCopyBytes)
 	if successors := &t.source.mirrored.successors; !slices.Contains(*successors, successor) {
 		*successors = append(*successors, successor)
 	}

@@ -27,6 +27,9 @@ type Options struct {
 	MaxOverlayBytes int
 	// ReservableBytes is the limit of the node's fairshare.Memory.
 	ReservableBytes int
+	// MaxMirrorCopyBytes bounds the leader's copies of mirrored writes. Beyond it, a list of lost writes keeps awaiting a
+	// mirror that has ended.
+	MaxMirrorCopyBytes int
 	// SpillBytes of log above the safe index make the leader move committed writes from memory to disk.
 	SpillBytes int
 	// MaxUnreplicatedBytes of log above the safe index make the leader refuse writes.
@@ -55,6 +58,7 @@ func DefaultOptions() Options {
 		MaxBatchBytes:        256 << 10,
 		MaxOverlayBytes:      512 << 20,
 		ReservableBytes:      1 << 30,
+		MaxMirrorCopyBytes:   128 << 20,
 		SpillBytes:           64 << 20,
 		MaxUnreplicatedBytes: 8 << 30,
 		SpareRate:            overload.DefaultSpareRate,

@@ -28,7 +28,8 @@ It keeps a mirror that had unsafe receipts of its own clients, or writes beyond 
 When the mirror's whole group failed, the first version tried its three nodes in turn, and a receipt took 1.76 s in the simulator. After a late answer, the leader now prefers a node that it has heard since.
 
 **Costs.** A receipt that precedes the majority's, for a client on the leader's machine, waits for a round trip between groups. With 30 ms between groups and a stalled majority, its median in the simulator is 61 ms, where the test had required under 45 ms.
-Other clients, and receipts that a majority backs, pay nothing. The leader copies each mirrored record once more, and holds up to 128 MiB of them.
+Other clients, and receipts that a majority backs, pay nothing. The leader copies each mirrored record once more, and holds up to 128 MiB of them, or [less in a small budget](f1180-mirror-copies-outside-the-budget.md).
+A gateway has one batch at the mirror at a time, so overlapping writes wait for up to two round trips to it.
 
 **What remains.** With `trust_clocks` and distant groups, the loss of the leader's group still leaves a stated gap. So it does for the writes through that group's other nodes and routers.
 

@@ -132,6 +132,7 @@ func TestSettingsShareOneMemoryBudget(t *testing.T) {
 	defaults := tuning.GetStoreOptions()
 	require.EqualValues(t, 16<<20, defaults.RequestIDMemoryBytes)
 	require.Equal(t, 64<<20, tuning.GetEngineOptions().MaxOverlayBytes)
+	require.Equal(t, 16<<20, tuning.GetEngineOptions().MaxMirrorCopyBytes)
 	require.NoError(t, tuning.ApplySettings([]string{"request_id_memory=0"}))
 	require.Zero(t, tuning.GetStoreOptions().RequestIDMemoryBytes)
 	require.Equal(t, defaults.IndexBytes+16<<20, tuning.GetStoreOptions().IndexBytes)

@@ -175,6 +175,7 @@ func (t *Tuning) GetEngineOptions() engine.Options {
 	options, budget := engine.DefaultOptions(), t.GetMemoryBudget()
 	options.MaxOverlayBytes = budget.ScaleQueue(options.MaxOverlayBytes)
 	options.ReservableBytes = int(budget.ScaleSize(int64(options.ReservableBytes)))
+	options.MaxMirrorCopyBytes = int(budget.ScaleSize(int64(options.MaxMirrorCopyBytes)))
 	options.SpillBytes = options.MaxOverlayBytes / 8
 	options.Replication.RetainBytes = int64(t.LogRetention)
 	options.Replication.FanOut = t.FanOut

@@ -79,21 +79,27 @@ func TestWeakWritesContinueAfterAFailureOfTheMirror(t *testing.T) {
 		"fast_restart": func(s *scenario) { s.killNodes("b1"); s.startNodes("b1") },
 	}
 	for name, injectFailure := range failures {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, threeByThree)
-			s.confineLog("a1")
-			s.commitUnsafeWrite("a1", "before", "1")
-			injectFailure(s)
-			failedAt := s.now
-			s.commitUnsafeWrite("a1", "first", "1")
-			require.Less(t, s.now-failedAt, time.Second)
-			resumedAt := s.now
-			s.commitUnsafeWrite("a1", "second", "1")
-			require.Less(t, s.now-resumedAt, 20*time.Millisecond)
-			s.runFor(1500 * time.Millisecond)
-			s.destroyLeader()
-			s.requireCompleteList(s.declareLeaderLost(), "before", "first", "second")
-		})
+		for _, delay := range []time.Duration{0, 1500 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, "/", delay), func(t *testing.T) {
+				s := newScenario(t, threeByThree)
+				s.confineLog("a1")
+				s.commitUnsafeWrite("a1", "before", "1")
+				injectFailure(s)
+				failedAt := s.now
+				s.commitUnsafeWrite("a1", "first", "1")
+				require.Less(t, s.now-failedAt, time.Second)
+				resumedAt := s.now
+				s.commitUnsafeWrite("a1", "second", "1")
+				require.Less(t, s.now-resumedAt, 20*time.Millisecond)
+				s.runFor(delay)
+				s.destroyLeader()
+				if list := s.declareLeaderLost(); delay > 0 || name == "lost_writes" || list.Complete {
+					s.requireCompleteList(list, "before", "first", "second")
+				} else {
+					require.GreaterOrEqual(t, len(list.Writes), 2) // The leader has not yet replaced the first mirror.
+				}
+			})
+		}
 	}
 }
 
@@ -356,6 +362,37 @@ func TestMirrorIsInTheLeadersGroupOnlyIfTrustedClocksAvoidADistantOne(t *testing
 			s.confineLog("a1")
 			s.commitUnsafeWrite("a1", "k", "1")
 			require.Equal(t, []string{expected}, s.listRecordedNodes())
+		})
+	}
+}
+
+// F1180.
+func TestLeadersCopiesStayWithinTheirMemory(t *testing.T) {
+	for name, writeCount := range map[string]int{"abridged": 8, "omitted": 100} {
+		t.Run(name, func(t *testing.T) {
+			config := newScenarioConfig(threeByThree)
+			config.engine.MaxMirrorCopyBytes = 4096
+			s := startScenario(t, config)
+			s.confineLog("a1")
+			var keys []string
+			for i := range writeCount {
+				keys = append(keys, fmt.Sprint(i))
+				s.commitUnsafeWrite("a1", keys[i], strings.Repeat("x", 1500))
+			}
+			s.killNodes("b1")
+			s.startNodes("b1")
+			s.runFor(2 * time.Second)
+			s.destroyLeader()
+			list := s.declareLeaderLost()
+			if name == "omitted" {
+				require.False(t, list.Complete)
+				require.Less(t, len(list.Writes), len(keys))
+				return
+			}
+			s.requireCompleteList(list, keys...)
+			for i, write := range list.Writes {
+				require.Equal(t, i > 0, write.Abridged, "write %d", i)
+			}
 		})
 	}
 }

@@ -173,6 +173,7 @@ func drawEngineOptions(random randomSource) engine.Options {
 	if random.drawBool(0.1) {
 		options.MaxOverlayBytes = 16 << 10
 		options.ReservableBytes = 64 << 10
+		options.MaxMirrorCopyBytes = 2 << 10
 		options.MaxUnreplicatedBytes = 4 << 10
 		options.SpareRate = 0
 	}
