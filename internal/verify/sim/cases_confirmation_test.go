@@ -114,23 +114,28 @@ func TestOnlyTheSessionOfAWriteUnderATableGrantWaitsForItsRound(t *testing.T) {
 }
 
 // A session's writes arrive more often than a round takes. Each waits for one round, not for those of the earlier ones.
+// Those of the leader's own clients then wait for the mirror's answers to the outstanding batch, and to their own.
 func TestPipelinedWritesUnderATableGrantWaitForOneRound(t *testing.T) {
-	config := newScenarioConfig(threeByThree)
-	config.groupDelay = distantRoundTrip / 2
-	s := startScenario(t, config)
-	s.openTableGrant("async")
-	heal := s.confineLog("a1")
-	s.commitUnsafeWrite("a2", "recorded", "1") // The control state then names that gateway.
-	heal()
-	s.runFor(200 * time.Millisecond)
-	session := new(gateway.Session)
-	var calls []*call
-	for range 50 {
-		calls = append(calls, s.submit(s.findNode("a2"), session, newWrite("async", newIncrement("events", "k")), nil)) // It needs no mirror.
-		s.runFor(distantRoundTrip / 5)
-	}
-	for _, write := range calls {
-		s.requireSuccess(write)
-		require.Less(t, write.completedAt-write.invokedAt, distantRoundTrip*5/4)
+	for name, maxLatency := range map[string]time.Duration{"a2": distantRoundTrip * 5 / 4, "a1": distantRoundTrip * 13 / 4} {
+		t.Run(name, func(t *testing.T) {
+			config := newScenarioConfig(threeByThree)
+			config.groupDelay = distantRoundTrip / 2
+			s := startScenario(t, config)
+			s.openTableGrant("async")
+			heal := s.confineLog("a1")
+			s.commitUnsafeWrite(name, "recorded", "1") // The control state then names that gateway, or its mirror.
+			heal()
+			s.runFor(200 * time.Millisecond)
+			session := new(gateway.Session)
+			var calls []*call
+			for range 50 {
+				calls = append(calls, s.submit(s.findNode(name), session, newWrite("async", newIncrement("events", "k")), nil))
+				s.runFor(distantRoundTrip / 5)
+			}
+			for _, write := range calls {
+				s.requireSuccess(write)
+				require.Less(t, write.completedAt-write.invokedAt, maxLatency)
+			}
+		})
 	}
 }

@@ -95,7 +95,7 @@ func TestWeakScopeGetsAGrantWhileADistantMajorityIsSlow(t *testing.T) {
 				heal := injectFault(s)
 				require.Less(t, s.measureLatencyThrough("a2", scopeName), groupRoundTrip*3/2)
 				// The leader's own clients also wait for the mirror in another group.
-				require.Less(t, s.measureMedianLatency(scopeName), groupRoundTrip*5/2)
+				require.Less(t, s.measureMedianLatency(scopeName), groupRoundTrip*9/4)
 				require.True(t, s.hasTableGrant())
 
 				heal()

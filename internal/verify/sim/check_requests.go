@@ -183,9 +183,10 @@ func (o *serialOrder) checkNoWriteWithID(c *call) {
 }
 
 // isAboutReuseOfMissingWrite reports whether the reply to c speaks of another request that has reused the ID of write,
-// and was invoked before write was merged or resubmitted. No leader could know that ID then. CANCEL and OUTCOME speak of every request.
+// and was invoked before write was merged, or listed for its resubmission. No leader could know that ID then.
+// CANCEL and OUTCOME speak of every request.
 func (o *serialOrder) isAboutReuseOfMissingWrite(c *call, write *loggedWrite) bool {
-	wasMissing := (write.wasMerged && c.invokedAt < write.mergedAt) || (write.resubmission != nil && c.invokedAt < write.loggedAt)
+	wasMissing := (write.wasMerged && c.invokedAt < write.mergedAt) || (write.resubmission != nil && !o.wasListedBefore(c))
 	return wasMissing && c.getIdentity() != write.getIdentity() && o.mayHaveCancelledID(c)
 }
 

@@ -205,9 +205,9 @@ func (o *serialOrder) checkSkip(run *resubmissionRun, offset int) {
 			return o.state.FindTable(string(operation.Table)) == nil
 		})
 	case hasReason("its ID may be forgotten"):
-		cause, isJustified = "forgotten_id", o.isUsedAgain(origin) || o.isReportedLate(origin, result.Position)
+		cause, isJustified = "forgotten_id", o.isUsedAgain(origin, result.Position) || o.isReportedLate(origin, result.Position)
 	case hasReason("was cancelled"), hasReason("has ended in CONFLICT"):
-		cause, isJustified = "final_error", o.isUsedAgain(origin)
+		cause, isJustified = "final_error", o.isUsedAgain(origin, result.Position)
 	case run.isAcknowledged && hasReason("fails now") && !lostlist.HasResubmitted(run.results[offset:]):
 		cause, isJustified = "acknowledged_loss", true // The tombstone of an expiry may be gone.
 	default:
@@ -268,9 +268,6 @@ func (o *serialOrder) findCauseAtRank(origin *call, lost api.Position, rank int,
 			(state.writer.version.Epoch == expiry.version.Epoch || !writesKey(origin, key)) {
 			return "expired_value"
 		}
-		if !onlyAdds(origin, key) && o.hasAddOutOfOrder(key, rank) {
-			return "add_out_of_order" // F1055.
-		}
 		if operation.Condition == api.IfVersion && state.writer != nil && state.writer.resubmission != nil &&
 			o.mayHaveOtherResult(state.writer, key) {
 			return "unknown_result"
@@ -288,21 +285,6 @@ func (o *serialOrder) findCauseAtRank(origin *call, lost api.Position, rank int,
 		return "index"
 	}
 	return ""
-}
-
-// hasAddOutOfOrder reports whether the row of key at rank ends with ADDs, of which a resubmitted one has followed a later one.
-func (o *serialOrder) hasAddOutOfOrder(key tableKey, rank int) bool {
-	states := o.model[key][:o.model.countStates(key, rank)]
-	for i := len(states) - 1; i > 0; i-- {
-		writer := states[i].writer
-		if writer.resubmission == nil || !onlyAdds(o.attempts[writer.getIdentity()][0], key) {
-			break
-		}
-		if previous := states[i-1].writer; !isExpiry(previous) && writer.resubmission.lost.Less(previous.getOriginalPosition()) {
-			return true
-		}
-	}
-	return false
 }
 
 // mayHaveOtherResult reports whether the resubmission write has patched key, or has added to a newer counter. No node
