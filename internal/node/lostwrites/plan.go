@@ -32,7 +32,8 @@ type writePlan struct {
 	operations []api.Operation
 	// guardedOffsets holds the operations whose condition is a guard.
 	guardedOffsets []int
-	// restores holds the guarded puts of expired rows, until planWrite has moved them to the start of operations.
+	// restores holds the guarded puts of expired rows and deletes of expiring ones, until planWrite has moved them to the start
+	// of operations.
 	restores []api.Operation
 	// counterHashes holds the key hash of each newer counter with an IFVERSION guard, by its offset in the lost write.
 	counterHashes map[int]uint64
@@ -143,6 +144,9 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	switch {
 	case err != nil:
 		return err
+	case !isNewer && current.isExpiring && use.hasFoundNoRow(first, &current):
+		plan.deleteExpiringRow(use, hash, &current)
+		return nil
 	case isNewer && (!current.isFound || current.isExpired()):
 		return newSkipError("key %.128q of table %q was deleted at %v", first.Key, first.Table,
 			cmp.Or(current.expiredAt, current.version))
@@ -174,6 +178,17 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 func (u *keyUse) hasFoundNoRow(first *api.Operation, expired *currentRow) bool {
 	hasAddedToZero := first.Kind == api.OpAdd && u.lostCounter != nil && *u.lostCounter == 0 && !u.hasLostCounter(expired)
 	return first.Condition == api.IfAbsent || (first.Condition == api.Unconditional && hasAddedToZero)
+}
+
+// deleteExpiringRow gives the result that the write would have after the imminent expiry of the row.
+func (p *writePlan) deleteExpiringRow(use *keyUse, hash uint64, expiring *currentRow) {
+	first := &p.operations[use.firstOffset]
+	p.restores = append(p.restores, api.Operation{
+		Kind: api.OpDelete, Table: first.Table, Key: first.Key, Condition: api.IfVersion, Version: expiring.version,
+	})
+	if use.isPatched {
+		p.ChangedSumKeyHashes = append(p.ChangedSumKeyHashes, hash)
+	}
 }
 
 // needsRow reports whether the operations on the key, which begin with first, read more of its row than its version.

@@ -13,6 +13,8 @@ type currentRow struct {
 	// expiredAt is the version of the expiry that has deleted the row since, or zero. isValueKnown is otherwise set.
 	expiredAt    api.Position
 	isValueKnown bool
+	// isExpiring says that a resubmission may have restored the row: it follows the lost write, and has at most that TTL.
+	isExpiring bool
 }
 
 func (c *currentRow) isExpired() bool { return c.expiredAt != (api.Position{}) }
@@ -26,7 +28,8 @@ func (r *resubmitter) readRow(operation *api.Operation, table api.TableID, lost 
 	case row.InDoubt:
 		return currentRow{}, api.Errorf(api.CodeRefused, "table %q is fenced", operation.Table)
 	case row.Found:
-		return currentRow{isFound: true, version: row.Version, value: row.Value, isValueKnown: true}, nil
+		isExpiring := lost.Less(row.Version) && row.ExpiresAt != 0 && row.ExpiresAt-row.UnixMillis <= restoredTTLSeconds*1000
+		return currentRow{isFound: true, version: row.Version, value: row.Value, isValueKnown: true, isExpiring: isExpiring}, nil
 	}
 	// A guard has the leader verify this node's tombstone, but the skip of a write has no guard.
 	if operation.ReadsKey() && operation.Condition != api.IfAbsent {

@@ -88,7 +88,7 @@ func (o *serialOrder) findOriginalState(lost api.Position, key tableKey, rank in
 		!o.hasFollowedLostExpiry(lost, key) {
 		states = states[:last]
 	}
-	if len(states) == 0 || states[len(states)-1].row == (row{}) {
+	if len(states) == 0 || states[len(states)-1].row == (row{}) || o.hasExpiredInOriginalOrder(lost, key, states) {
 		return keyState{}
 	}
 	state := states[len(states)-1]
@@ -97,6 +97,17 @@ func (o *serialOrder) findOriginalState(lost api.Position, key tableKey, rank in
 		state.version = original.version
 	}
 	return state
+}
+
+// hasExpiredInOriginalOrder reports whether the last of states is a resubmitted row whose original had expired before lost.
+func (o *serialOrder) hasExpiredInOriginalOrder(lost api.Position, key tableKey, states []keyState) bool {
+	last := states[len(states)-1]
+	if !o.allowsAbsentRow || last.writer.resubmission == nil || last.expiresAfter == 0 || lost.Less(last.writer.resubmission.lost) {
+		return false
+	}
+	return o.hasFollowedLostExpiry(lost, key) || slices.ContainsFunc(states, func(state keyState) bool {
+		return isExpiry(state.writer) && last.writer.resubmission.lost.Less(state.writer.version) && state.writer.version.Less(lost)
+	})
 }
 
 // hasFollowedLostExpiry reports whether the write at lost has found key absent, because of a delete that is lost too.
@@ -299,7 +310,7 @@ func (o *serialOrder) mayHaveOtherResult(write *loggedWrite, key tableKey) bool 
 }
 
 // violatesIndex reports whether a prefix of origin's operations leaves a row that definition rejects, or a duplicate.
-// The empty prefix restores the expired rows.
+// The empty prefix restores the expired rows, which are no duplicates unless the write keeps their values.
 func (o *serialOrder) violatesIndex(origin *call, lost api.Position, rank int, definition *metadata.Index) bool {
 	for count := range len(origin.Request.Operations) + 1 {
 		prefix := *origin
@@ -317,7 +328,8 @@ func (o *serialOrder) violatesIndex(origin *call, lost api.Position, rank int, d
 				}
 			}
 			_, rejection := deriveEntries(definition, changed.key, rows[changed.key].value)
-			if rows[changed.key] != (row{}) && (rejection != nil || hasDuplicate(definition, changed.key, rows)) {
+			_, isWritten := result.states[changed]
+			if rows[changed.key] != (row{}) && (rejection != nil || (isWritten && hasDuplicate(definition, changed.key, rows))) {
 				return true
 			}
 		}
