@@ -23,3 +23,17 @@ quorate bench --dir /dev/shm/q --connections 60000 --rate 90000 --duration 90s -
 | The second leader's cores | 2.14, 1.91, 1.92 | 1.98, 1.83, 2.03 |
 
 The medians of the busy cores are equal, and each side's worst run is the one with the most steal. Three runs cannot resolve a difference of 2%.
+
+## The documents workload
+
+The same machine type and cluster, with 9d4d47fb, `--workload documents --rate 60000 --duration 25s`, and no fault. Every request succeeded, and the same checks passed.
+
+| Times in ms | 0.5.0 | With the fixes |
+|---|---|---|
+| Steal, % | 16.9, 0.3, 0.0 | 9.4, 0.1, 0.1 |
+| p50 of writes | 12.9, 5.2, 4.1 | 6.9, 4.7, 4.4 |
+| p99 of writes | 51.7, 16.0, 13.6 | 238, 14.2, 11.5 |
+| The leader's cores | 6.08, 6.63, 6.28 | 6.58, 6.62, 6.45 |
+| Busy cores | 18.8, 20.1, 17.6 | 18.6, 18.5, 18.6 |
+
+The quiet runs are within each other's range. The p99 of 238 ms coincided with steal, but its cause was not examined.
