@@ -158,11 +158,13 @@ func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 		}
 		isLogged := outcome == api.OutcomeCommitted || outcome == api.OutcomePending
 		mayTakeEffect := call.isWrite() && (!isKnown || isLogged || outcome == api.OutcomeInDoubt)
-		if mayTakeEffect {
-			later.addWrites(&call.Request)
-		}
 		if outcome == api.OutcomeLost {
 			outcome = api.OutcomeConflict // The loss may hide one.
+		}
+		// A conflict gives a transaction its position among the commands on all its keys, also those that it has not read.
+		hasConflictReply := call.completed && call.Response.Error != nil && call.Response.Error.Code == api.CodeConflict
+		if mayTakeEffect || hasConflictReply || outcome == api.OutcomeConflict {
+			later.addWrites(&call.Request)
 		}
 		// A logged conflict is replayed, so it has read its keys as if it had been answered.
 		if mayTakeEffect || call.completed || outcome == api.OutcomeConflict || outcome == api.OutcomeCancelled {

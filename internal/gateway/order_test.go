@@ -144,3 +144,37 @@ func TestDroppedUniqueIndexDoesNotAffectLaterCalls(t *testing.T) {
 	f.setLeader(2)
 	require.Equal(t, []string{"unanswered", "a", "b"}, getKeys(f.runConnected(tickInterval)))
 }
+
+// F1181: the later transaction has conflicted on another key, so it has neither read nor written that of the first.
+func TestWriteIsNotResentAfterALaterConflictThatNamesItsKey(t *testing.T) {
+	for key, expectedCode := range map[string]api.Code{"a": api.CodeUnknown, "other": 0} {
+		transaction := newDelete(key)
+		transaction.Operations = append(transaction.Operations, api.Operation{
+			Kind: api.OpCheck, Condition: api.IfExists, Table: []byte("t"), Key: []byte("b"),
+		})
+		requireExpectedCode := func(t *testing.T, call *Call) {
+			if expectedCode == 0 {
+				require.Nil(t, call.Response.Error)
+			} else {
+				require.NotNil(t, call.Response.Error)
+				require.Equal(t, expectedCode, call.Response.Error.Code)
+			}
+		}
+		t.Run(key+"/logged", func(t *testing.T) {
+			test, contact := orderCase{newPut("a", 1), transaction, api.OutcomeConflict, 0}, newCatalogContact(1)
+			requireExpectedCode(t, test.runFailover(t, contact, contact))
+		})
+		t.Run(key+"/answered", func(t *testing.T) {
+			f, session := newFixture(t, Config{}), new(Session)
+			earlier := f.submitRequest(session, newPut("a", 1))
+			f.submitRequest(session, transaction)
+			f.answerRequests(f.receiveRequests()[1:], api.NewConflictError(api.Conflict{Operation: 2, Reason: api.ConflictAbsent}, ""))
+			f.setLeader(2)
+			for requests := f.receiveRequests(); len(requests) > 0; requests = f.receiveRequests() {
+				f.answerRequests(requests, nil)
+			}
+			require.True(t, f.done[earlier], "call is incomplete")
+			requireExpectedCode(t, earlier)
+		})
+	}
+}

@@ -148,7 +148,7 @@ func (o *oracle) rebuildAppliedVersions() {
 // getIncarnation returns 0 if n is not a member.
 func (s *simulation) getIncarnation(n *node) uint64 {
 	if member := n.getMember(); member != nil {
-		return uint64(member.Incarnation)
+		return member.Incarnation
 	}
 	return 0
 }
