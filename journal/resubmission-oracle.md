@@ -23,7 +23,7 @@ And a skip needs one of those causes, since a later write makes it permanent. An
 The oracle reads from a resubmission's entry only which write it repeats. It evaluates the client's own operations in the original order, and compares values and the presence of a `TTL`.
 For each skip it takes the stated reason as a hint, and searches the states between the run's earlier and later writes for that cause. Without that half, a resubmission that skips everything would pass.
 
-The oracle excuses a skip for two limits that the runbook states: an `IFVERSION` on the unknown result of a lost `PATCH` or `ADD`, and an expired value that is not kept. A third excuse ended with [F1055](bugs/f1055-put-skipped-after-adds-out-of-order.md).
+The oracle excuses a skip for two limits that the runbook states: an `IFVERSION` on the unknown result of a lost `PATCH` or `ADD`, and an expired value that is not kept. It excuses [F1055](bugs/f1055-put-skipped-after-adds-out-of-order.md) only before cluster version 6.
 As after a merge, a final error for a second request under a missing write's ID does not keep the first from being resubmitted. The oracle accepts that only if the second precedes the list.
 
 My first workload lost 821 listed writes in 200 seeds, but committed only 228, because the clients soon overwrote their few keys. They now often move to other keys at a loss, which gave 1,216 of 2,489 in 500 seeds.

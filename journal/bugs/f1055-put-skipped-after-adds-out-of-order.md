@@ -18,4 +18,4 @@ That is too cautious only if concurrent runs, and no client, have caused both co
 
 **Cost.** One more round trip for each newer counter, to wait for the leader's log. Up to two more attempts for each busy counter and page.
 
-**Tests.** `TestPutIsResubmittedAfterAddsOutOfOrder`, `TestPutIsSkippedOnlyForALaterLostWrite` and `TestPutReplacesNoAddThatIsConcurrentWithAResubmission`. The oracle no longer excuses this skip.
+**Tests.** `TestPutIsResubmittedAfterAddsOutOfOrder`, `TestPutIsSkippedOnlyForALaterLostWrite` and `TestPutReplacesNoAddThatIsConcurrentWithAResubmission`. The oracle excuses this skip only for a mark from before cluster version 6.

@@ -23,6 +23,8 @@ import (
 type resubmittedWrite struct {
 	lost api.Position
 	run  *resubmissionRun
+	// lacksVersions says that the mark has a newer counter, in the format from before api.ClusterVersion6.
+	lacksVersions bool
 }
 
 // takeResubmissionMark removes the mark from entry, and returns nil if it has none.
@@ -35,7 +37,8 @@ func (o *oracle) takeResubmissionMark(entry *logentry.Entry) *resubmittedWrite {
 	o.checkError("decode a resubmission's mark", err)
 	entry.Writes = entry.Writes[:last]
 	run := o.resubmissionRuns[mark.Run-1]
-	return &resubmittedWrite{api.Position{Epoch: run.epoch, Index: mark.LostIndex}, run}
+	lacksVersions := run.clusterVersion < api.ClusterVersion6 && len(mark.NewerVersions) < len(mark.NewerKeyHashes)
+	return &resubmittedWrite{api.Position{Epoch: run.epoch, Index: mark.LostIndex}, run, lacksVersions}
 }
 
 func (w *loggedWrite) getOriginalPosition() api.Position {
@@ -279,6 +282,9 @@ func (o *serialOrder) findCauseAtRank(origin *call, lost api.Position, rank int,
 			(state.writer.version.Epoch == expiry.version.Epoch || !writesKey(origin, key)) {
 			return "expired_value"
 		}
+		if !onlyAdds(origin, key) && o.endsWithAddBeforeUpgrade(key, rank) {
+			return "add_before_upgrade"
+		}
 		if operation.Condition == api.IfVersion && state.writer != nil && state.writer.resubmission != nil &&
 			o.mayHaveOtherResult(state.writer, key) {
 			return "unknown_result"
@@ -296,6 +302,24 @@ func (o *serialOrder) findCauseAtRank(origin *call, lost api.Position, rank int,
 		return "index"
 	}
 	return ""
+}
+
+// endsWithAddBeforeUpgrade reports whether the row of key at rank ends with resubmitted ADDs, of which one has followed a
+// later one while its mark could not say so. See journal/bugs/f1055-put-skipped-after-adds-out-of-order.md.
+func (o *serialOrder) endsWithAddBeforeUpgrade(key tableKey, rank int) bool {
+	for _, state := range slices.Backward(o.model[key][:o.model.countStates(key, rank)]) {
+		switch writer := state.writer; {
+		case isExpiry(writer):
+		case writer.resubmission == nil || !onlyAdds(o.attempts[writer.getIdentity()][0], key):
+			return false
+		case writer.resubmission.lacksVersions &&
+			slices.ContainsFunc(o.model[key][:o.model.countStates(key, writer.rank)], func(earlier keyState) bool {
+				return writer.resubmission.lost.Less(earlier.writer.getOriginalPosition()) && !isExpiry(earlier.writer)
+			}):
+			return true
+		}
+	}
+	return false
 }
 
 // mayHaveOtherResult reports whether the resubmission write has patched key, or has added to a newer counter. No node

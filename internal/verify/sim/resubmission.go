@@ -28,6 +28,8 @@ type resubmissionRun struct {
 	err                error
 	// isAcknowledged says that the loss was acknowledged when the run ended.
 	isAcknowledged bool
+	// clusterVersion is the one that its node knew at the start.
+	clusterVersion int
 
 	yield func(struct{}) bool
 	next  func() (struct{}, bool)
@@ -38,6 +40,9 @@ type resubmissionRun struct {
 func (s *simulation) startResubmission(n *node, epoch uint64) *resubmissionRun {
 	o := &s.oracle
 	r := &resubmissionRun{process: n.process, number: uint64(len(o.resubmissionRuns) + 1), epoch: epoch, startedAt: s.now}
+	if state := r.GetState(); state != nil {
+		r.clusterVersion = state.GetClusterVersion()
+	}
 	o.resubmissionRuns = append(o.resubmissionRuns, r)
 	s.tracef("operator: resubmission %d of epoch %d on %s", r.number, epoch, n)
 	r.next, r.stop = iter.Pull(func(yield func(struct{}) bool) {
