@@ -74,7 +74,7 @@ func startProcess(n *node) (p *process, err error) {
 	config := control.Config{
 		Disk: n.disk.control, Name: n.name, Join: new(s.state.GetMembership()), Seed: s.random.Uint64(),
 		OnView: p.publishView, OnMembership: p.setMembership, OnDiskRejected: n.handleDiskRejection,
-		Options: s.config.control, Release: p.release,
+		Options: s.config.control, Release: p.release, ReadCPUTimes: n.readCPUTimes,
 	}
 	if n.isDataNode() {
 		if err = p.openDataPlane(); err != nil {
