@@ -1,5 +1,7 @@
 # F405: cancellations for a node that is down fill the link of another replica
 
+**Open in part;** see "What remains".
+
 **Found by** a model-written review of the fix for [F358](f358-cancellations-starve-a-slow-replica.md), in the simulator. No release had the bug; it came with the [final errors](../final-errors.md).
 
 **How it shows.** One of three nodes is down, and the link to the other replica is slow. Clients send 3,000 writes a second with their own IDs under `all`, without waiting for replies. Others write under `majority`, and are refused or aborted.
@@ -34,4 +36,4 @@ Distance matters only beyond 250 ms: with a majority that far away, the window s
 
 No other rule became unnecessary. The window does not see a replica outside the majority (F358), and without a majority its first 8,192 refusals would each wait 2 s for an error without its cause.
 
-**Tests.** `TestRefusalsLeaveTheLinkOfTheLastReplicaToOtherWrites` fails without the window and with a fixed 8,192. `TestThousandsOfSimultaneousRefusalsAreFinal` fails with a fixed 128. All numbers are the simulator's.
+**Tests.** `TestRefusalsLeaveTheLinkOfTheLastReplicaToOtherWrites` fails without the window and with a fixed 8,192. `TestThousandsOfSimultaneousRefusalsAreFinal` fails with a fixed 128. `TestKnownBugF405StartOfAFloodOfRefusalsFailsOtherWrites` is the expected failure for what remains. All numbers are the simulator's.

@@ -1,5 +1,7 @@
 # F59: a leader with a saturated link kept leading
 
+**Open in part;** see [what remains](#what-remains).
+
 **Found by** a model-written test of slow links.
 
 **How it showed.** With 1 MB/s of writes and a leader's link of 1.5 MB/s, most writes failed for a minute or more beside eight unlimited links. `switchover` was refused, and `status` blamed each replica's link.
@@ -48,6 +50,14 @@ Nine nodes on a busy machine, with 1 MB/s of writes through another node.
 
 A sound probe needs the capacity of the leader's link, and so a count of everything that its machine sends, and evidence that CPU is not the limit. The fix has no probe:
 the leader resigns once writes fail, and its successor is the test. [The stalled leader](../stalled-leader.md) has the rules and their measurements.
-A saturated leader whose weak scopes still commit stays, by design, until an operator runs `switchover`.
 
 **Tests.** `TestLeaderOnASaturatedLinkIsReplaced` and `cases_saturation_test.go` in the simulator; `TestBurstOnEqualLinksStopsNoRequest` and `TestSwitchoverLeavesASaturatedLeader`.
+
+## What remains
+
+A leader with a blocked or saturated link stays while any weak write commits, until an operator runs `switchover`. One weak receipt resets `logStall`, however many stronger writes fail.
+
+One experiment let weak receipts prevent the resignation only if they are at least half as many as the failures of a 2 s stall. With a blocked log and 2% `async` writes, the successes rose from 59 to about 2,660 of 3,000 in the simulator.
+The 32 tests of stalls, saturation and successors passed, and those of convergence were not run. The price is a fence until the merge. It is not in the code.
+
+`TestKnownBugF59FewWeakWritesKeepALeaderWithABlockedLog` is the expected failure. It does not cover the needless elections between equal links that all lack the capacity.

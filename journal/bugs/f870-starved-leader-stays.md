@@ -10,4 +10,5 @@ It finally handed over because its heartbeats had become slow, at 42 ms against 
 **Why it is not fixed.** Lower limits have caused needless handovers on noisy machines, each with refusals of its own, and one run does not justify another value. A better signal would be the leader's own lasting pressure, beside a candidate with much less steal.
 A plain overload must not count, because a successor would fare no better. That needs runs on separate machines.
 
-It has no test, since the simulator's handlers take no time.
+**Test.** `TestKnownBugF870StarvedLeaderStaysWhileItsWritesAreRefused` in the simulator. Handlers take no time there, so the test pauses the leader's engine and supplies its CPU times.
+With a wait of 192%, it still leads and refuses writes after 12 s. With 210% and the same pauses it hands over, and its successor refuses none.

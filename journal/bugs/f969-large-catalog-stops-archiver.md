@@ -1,6 +1,6 @@
 # F969, first part: a catalog above 4 MiB stopped the archiver
 
-**Found by** a model-written test.
+**Found by** a model-written test. [The second part](f969-large-catalog-slows-failover.md) is open.
 
 **How it showed.** With a catalog of 4.5 MB, an archiver that was 16 changes behind failed forever with `reply length is 73046233; expected 0 to 67108864`.
 
