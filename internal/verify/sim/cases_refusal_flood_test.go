@@ -41,26 +41,31 @@ func TestRefusalsForASlowReplicaLetItCatchUp(t *testing.T) {
 	}
 }
 
-// The floor of all waits only for a3, which is down. The cancellations of all refusals would need three times the link
-// to a2, because their clients do not wait for replies (F405).
-func TestRefusalsLeaveTheLinkOfTheLastReplicaToOtherWrites(t *testing.T) {
-	const interval, writesPerInterval = 10 * time.Millisecond, 30
-	s := newScenario(t, threeNodes)
+// runRefusalFlood kills a3 and limits the link to a2. For duration, it then sends writesPerInterval writes under "all"
+// every 10 ms. It returns the writes under "majority" that it has sent beside those.
+func (s *scenario) runRefusalFlood(linkRate float64, writesPerInterval int, duration time.Duration) (writes []*call) {
+	const interval = 10 * time.Millisecond
 	s.killNodes("a3")
 	s.runFor(4 * time.Second)
-	t.Cleanup(s.network.limitBandwidth(s.findNode("a2"), 30_000))
-	var majorityWrites []*call
-	for step := range int(6 * time.Second / interval) {
+	s.t.Cleanup(s.network.limitBandwidth(s.findNode("a2"), linkRate))
+	for step := range int(duration / interval) {
 		for i := range writesPerInterval {
 			id := fmt.Sprint(step, "-", i)
 			s.startCall("a1", newIDWrite("", id, "all", newPut("bookings", id, "1")))
 		}
 		if step%10 == 0 {
-			majorityWrites = append(majorityWrites, s.startCall("a1", newWrite("majority", newPut("sailings", "k", "1"))))
+			writes = append(writes, s.startCall("a1", newWrite("majority", newPut("sailings", "k", "1"))))
 		}
 		s.runFor(interval)
 	}
-	for _, c := range majorityWrites {
+	return writes
+}
+
+// The floor of all waits only for a3, which is down. The cancellations of all refusals would need three times the link
+// to a2, because their clients do not wait for replies (F405).
+func TestRefusalsLeaveTheLinkOfTheLastReplicaToOtherWrites(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	for _, c := range s.runRefusalFlood(30_000, 30, 6*time.Second) {
 		s.requireSuccess(c)
 	}
 }

@@ -15,24 +15,10 @@ import (
 // a3 is down, so every write under "all" is refused. The cancellations would need ten times the link to a2.
 // Correct: every write under "majority" commits, as it does without that flood.
 func TestKnownBugF405StartOfAFloodOfRefusalsFailsOtherWrites(t *testing.T) {
-	const interval = 10 * time.Millisecond
 	for _, writesPerInterval := range []int{0, 30} {
 		t.Run(fmt.Sprint("flood=", writesPerInterval), func(t *testing.T) {
 			s := newScenario(t, threeNodes)
-			s.killNodes("a3")
-			s.runFor(4 * time.Second)
-			t.Cleanup(s.network.limitBandwidth(s.findNode("a2"), 10_000))
-			var majorityWrites []*call
-			for step := range int(3 * time.Second / interval) {
-				for i := range writesPerInterval {
-					id := fmt.Sprint(step, "-", i)
-					s.startCall("a1", newIDWrite("", id, "all", newPut("bookings", id, "1")))
-				}
-				if step%10 == 0 {
-					majorityWrites = append(majorityWrites, s.startCall("a1", newWrite("majority", newPut("sailings", "k", "1"))))
-				}
-				s.runFor(interval)
-			}
+			majorityWrites := s.runRefusalFlood(10_000, writesPerInterval, 3*time.Second)
 			for _, write := range majorityWrites {
 				s.requireCondition(write.isCompleted)
 			}

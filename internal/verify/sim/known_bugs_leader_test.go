@@ -76,7 +76,9 @@ func (s *scenario) restartWithCPULoads(loads map[string]*control.CPUTimes) {
 		load := loads[n.name]
 		times, readAt := control.CPUTimes{CoreCount: 8}, s.now
 		n.readCPUTimes = func() control.CPUTimes {
-			scale := func(rate time.Duration) time.Duration { return time.Duration((s.now - readAt).Seconds() * float64(rate)) }
+			scale := func(rate time.Duration) time.Duration {
+				return time.Duration((s.now - readAt).Seconds() * float64(rate))
+			}
 			times.Running += scale(load.Running)
 			times.Waiting += scale(load.Waiting)
 			times.MachineBusy += scale(load.MachineBusy)
