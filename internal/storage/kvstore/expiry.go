@@ -39,18 +39,31 @@ func (s *Store) readExpiringRows(entries []expiryEntry) error {
 }
 
 // readExpiryPage returns the first index keys in keys, at most limit, with their rows.
-func (s *Store) readExpiryPage(keys span, limit int) (page []expiryEntry, err error) {
+func (s *Store) readExpiryPage(keys span, limit int) ([]expiryEntry, error) {
+	page, err := s.listExpiryKeys(keys, limit)
+	if err != nil {
+		return nil, err
+	}
+	return page, s.readExpiryRows(page)
+}
+
+// listExpiryKeys is readExpiryPage without the rows.
+func (s *Store) listExpiryKeys(keys span, limit int) (page []expiryEntry, err error) {
 	err = s.useDatabase(func() error {
-		err := s.database.scan(keys, ascending, func(key, _ []byte) error {
+		return s.database.scan(keys, ascending, func(key, _ []byte) error {
 			page = append(page, expiryEntry{key: bytes.Clone(key)})
 			if len(page) == limit {
 				return errStopScan
 			}
 			return nil
 		})
-		if err != nil {
-			return err
-		}
+	})
+	return page, err
+}
+
+// readExpiryRows sets the row of each entry of page.
+func (s *Store) readExpiryRows(page []expiryEntry) error {
+	return s.useDatabase(func() error {
 		if _, isOnDisk := s.database.(*writeBuffer); !isOnDisk {
 			return s.readExpiringRows(page)
 		}
@@ -60,7 +73,6 @@ func (s *Store) readExpiryPage(keys span, limit int) (page []expiryEntry, err er
 		}
 		return readers.Wait()
 	})
-	return page, err
 }
 
 func decodeExpiryTime(expiryKey []byte) int64 {

@@ -8,7 +8,8 @@ import (
 )
 
 // Apply does not read the row that it overwrites or deletes, so that row's key stays in the expiry index. Once its time
-// has passed, a round of the sweep finds it stale in the background, and a later Apply deletes it.
+// has passed, or the cursor of expiryCycle reaches it, a round of the sweep finds it stale in the background, and a later
+// Apply deletes it.
 
 const (
 	// sweepIntervalMillis is the pause after a round that has not reached maxSweepKeyCount.
@@ -34,6 +35,29 @@ type expirySweep struct {
 	result chan *sweepRound
 	// nextRoundMillis is on the retention clock.
 	nextRoundMillis int64
+	// cycle belongs to the round while one runs.
+	cycle expiryCycle
+	// tables has the getTableBit of each table that may have index keys, and writeCount counts the writes of such tables since
+	// the last round began.
+	tables     uint64
+	writeCount int
+	// addedHashes has the hashKey of each index key that was written during the running round.
+	addedHashes []uint64
+}
+
+func (s *expirySweep) countWrite(rowKey []byte) {
+	if s.tables&getTableBit(rowKey) != 0 {
+		s.writeCount++
+	}
+}
+
+// addKey must be called for every index key that is written.
+func (s *expirySweep) addKey(rowKey, expiryKey []byte) {
+	s.added.includeTime(decodeTable(expiryKey), decodeExpiryTime(expiryKey))
+	s.tables |= getTableBit(rowKey)
+	if s.result != nil {
+		s.addedHashes = append(s.addedHashes, hashKey(expiryKey))
+	}
 }
 
 // advanceSweep reads nothing and waits for no round.
@@ -49,14 +73,15 @@ func (a *applier) advanceSweep() error {
 	if sweep.result != nil || a.progress.clockMillis < sweep.nextRoundMillis {
 		return nil
 	}
-	round := &sweepRound{store: a.store, unixMillis: a.progress.frameMillis, bounds: sweep.unswept}
+	round := &sweepRound{store: a.store, unixMillis: a.progress.frameMillis, bounds: sweep.unswept, cycle: sweep.cycle}
+	round.cycle.creditKeyCount += keptKeysPerWrite * sweep.writeCount
 	if round.bounds != nil {
 		for table, expiresAt := range sweep.added {
 			round.bounds.includeTime(table, expiresAt)
 		}
 	}
 	result := make(chan *sweepRound, 1)
-	*sweep = expirySweep{added: expiryBounds{}, result: result}
+	*sweep = expirySweep{added: expiryBounds{}, result: result, tables: sweep.tables}
 	a.backgroundWork = append(a.backgroundWork, func() {
 		round.err = round.findStaleKeys()
 		result <- round
@@ -67,18 +92,21 @@ func (a *applier) advanceSweep() error {
 func (a *applier) finishSweepRound(round *sweepRound) error {
 	sweep := &a.expirySweep
 	sweep.result = nil
-	sweep.unswept = round.bounds
-	if len(round.staleKeys) < maxSweepKeyCount {
+	sweep.unswept, sweep.cycle = round.bounds, round.cycle
+	for table := range round.bounds {
+		sweep.tables |= getTableBit(encodeTableKey(prefixRow, table, nil))
+	}
+	if len(round.staleKeys) < maxSweepKeyCount && !round.hasBacklog {
 		sweep.nextRoundMillis = a.progress.clockMillis + sweepIntervalMillis
 	}
 	if round.err != nil || len(round.staleKeys) == 0 {
 		return round.err
 	}
+	slices.Sort(sweep.addedHashes)
 	return a.store.database.update(func(changes batch) error {
 		for _, key := range round.staleKeys {
-			// A write during the round may have made the key current again. The next round then reads it again.
-			addedAt, hasAdded := sweep.added[decodeTable(key)]
-			if !hasAdded || decodeExpiryTime(key) < addedAt {
+			// A write during the round may have made the key current again. A later round then reads it again.
+			if _, wasAdded := slices.BinarySearch(sweep.addedHashes, hashKey(key)); !wasAdded {
 				changes.delete(key)
 			}
 		}
@@ -86,12 +114,14 @@ func (a *applier) finishSweepRound(round *sweepRound) error {
 	})
 }
 
-// sweepRound finds stale index keys that are due at unixMillis, and raises bounds past them.
+// sweepRound finds stale index keys that are due at unixMillis, and raises bounds past them. Then it advances cycle.
 type sweepRound struct {
 	store      *Store
 	unixMillis int64
 	bounds     expiryBounds
+	cycle      expiryCycle
 	staleKeys  [][]byte
+	hasBacklog bool
 	err        error
 }
 
@@ -106,7 +136,7 @@ func (r *sweepRound) findStaleKeys() error {
 			return err
 		}
 	}
-	return nil
+	return r.advanceCycle()
 }
 
 // loadBounds reads the first index key of each table.
