@@ -43,6 +43,8 @@ type rowFilter struct {
 	scannerCount int
 	// complete is nil until a scan has ended.
 	complete atomic.Pointer[keyFilter]
+	// hasScanEnded is also set by a scan that fails.
+	hasScanEnded atomic.Bool
 
 	// commitMutex is held from the addition of a batch's keys until Pebble has committed it, and to change the filters.
 	// So a key is either added to partial, or is in Pebble before the scan begins. A scan holds it for reading
@@ -140,6 +142,7 @@ func (f *rowFilter) buildFilter(ctx context.Context, table *recordTable) error {
 	f.commitMutex.Lock()
 	defer f.commitMutex.Unlock()
 	f.complete.Store(built)
+	f.hasScanEnded.Store(true)
 	f.partial = nil
 	f.records.endFill()
 	return err

@@ -81,6 +81,7 @@ type separatedRows struct {
 
 	snapshotMutex sync.Mutex
 	snapshots     map[*resolvingSnapshot]struct{}
+	lastSequence  uint64
 }
 
 // openSeparatedRows also sets p.storedFormat.
@@ -212,6 +213,8 @@ func (r resolvingReader) get(key []byte, visit func(value []byte) error) error {
 // resolvingSnapshot is a snapshot of Pebble whose records the collector keeps.
 type resolvingSnapshot struct {
 	resolvingReader
+	// sequence is higher for a later snapshot.
+	sequence uint64
 	// referenceCount includes the owner's, and one while a census reads a page. snapshotMutex guards it and pinnedBytes.
 	referenceCount int
 	// pinnedBytes is what the last census kept only for this snapshot.
@@ -221,7 +224,8 @@ type resolvingSnapshot struct {
 func (s *separatedRows) newSnapshot(p *pebbleDatabase) snapshotReader {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
-	created := &resolvingSnapshot{resolvingReader: resolvingReader{p.newPebbleSnapshot(), s}, referenceCount: 1}
+	s.lastSequence++
+	created := &resolvingSnapshot{resolvingReader: resolvingReader{p.newPebbleSnapshot(), s}, sequence: s.lastSequence, referenceCount: 1}
 	s.snapshots[created] = struct{}{}
 	return created
 }
@@ -234,6 +238,18 @@ func (s *resolvingSnapshot) tryAddReference() bool {
 		s.referenceCount++
 	}
 	return s.referenceCount > 0
+}
+
+// readValueLogEnd returns an ID above all of the snapshot's pointers, or 0 if it has none or is closed.
+func (s *resolvingSnapshot) readValueLogEnd() (end uint64, err error) {
+	if !s.tryAddReference() {
+		return 0, nil
+	}
+	err = s.base.get(valueLogEndKey, func(value []byte) error {
+		end = wire.NewReader(value).Uint()
+		return nil
+	})
+	return end, errors.Join(err, s.close())
 }
 
 func (s *resolvingSnapshot) isOpen() bool {

@@ -30,6 +30,9 @@ import (
 //  4. Wait for the reads in progress, which may hold a pointer of an earlier state.
 //  5. Rewrite the files with the most garbage.
 //
+// If the live records exceed the filter's capacity, the census only selects the files, and each range of them that fits
+// gets a census of its own.
+//
 // The first census learns which tables have pointers, and drains add to those. Later ones skip the others, such as secondary
 // indexes, which may have most of the keys.
 //
@@ -43,6 +46,8 @@ const (
 	censusPauseFactor, scarceCensusPauseFactor = 50, 4
 	// collectorInterval is the time between two checks for work without a drain, which a full disk can block.
 	collectorInterval = time.Second
+	// With maxMarksPerByte records for each of its bytes, a census's filter keeps about a fifth of the garbage.
+	maxMarksPerByte = 2
 )
 
 // garbageLimits says how much garbage the value log may have.
@@ -87,6 +92,8 @@ type valueCollector struct {
 	// scanEnd and scanDuration describe steps 2 and 3 of the last census.
 	scanEnd      time.Time
 	scanDuration time.Duration
+	// wasScarce says that the last collection has used the limits of a nearly full disk.
+	wasScarce bool
 	// markedTables has the getTableBit of each table in which the last census found a pointer, or all bits before the first.
 	markedTables uint64
 	// dueRatio is the churn ratio at which the next census is due. It is random, because all nodes apply the same log,
@@ -130,12 +137,13 @@ func (c *valueCollector) estimateExcessBytes(usableBytes uint64) int64 {
 }
 
 func (c *valueCollector) isCensusDue() bool {
-	pause := censusPauseFactor * c.scanDuration
-	if c.buffer.fs.space.isScarce.Load() {
-		pause = scarceCensusPauseFactor * c.scanDuration
-	}
 	churnRatio := c.getChurnRatio()
-	return churnRatio >= c.dueRatio || (churnRatio > 0 && time.Since(c.scanEnd) >= max(pause, collectorInterval))
+	pause, hasChanged := censusPauseFactor*c.scanDuration, churnRatio > 0
+	if c.buffer.fs.space.isScarce.Load() {
+		// The lower limits are a change too. A full disk refuses the writes that would cause another.
+		pause, hasChanged = scarceCensusPauseFactor*c.scanDuration, hasChanged || !c.wasScarce
+	}
+	return churnRatio >= c.dueRatio || (hasChanged && time.Since(c.scanEnd) >= max(pause, collectorInterval))
 }
 
 // getChurnRatio is 1 when the estimated garbage has reached its limit.
@@ -183,13 +191,14 @@ func (c *valueCollector) collectPeriodically(ctx context.Context) {
 func (c *valueCollector) runDueWork(ctx context.Context) error {
 	w := c.buffer
 	// The first scan of the keys serves reads, so it has the disk to itself.
-	if w.separated.log.GetEnd() == valuelog.FirstID || w.filter.complete.Load() == nil {
+	if w.separated.log.GetEnd() == valuelog.FirstID || !w.filter.hasScanEnded.Load() {
 		return nil
 	}
 	if c.measureLimits(); c.isCensusDue() {
 		churnBytes := w.separated.churnBytes.Swap(0)
 		if err := c.collectGarbage(ctx); err != nil {
 			w.separated.churnBytes.Add(churnBytes)
+			c.wasScarce = false
 			return err
 		}
 		c.dueRatio = drawDueRatio()
@@ -227,53 +236,116 @@ func (c *valueCollector) collectGarbage(ctx context.Context) error {
 		filter:        newKeyFilter(int(min(separated.log.GetTotals().RecordCount, separated.maxCensusBytes))),
 		scannedTables: c.markedTables | separated.appendedTables.Load(),
 	}
-	scanStart := time.Now()
-	err = scanRowPages(ctx, newPrefixSpan(prefixRow), c.newTask(), func(keys span) ([]byte, error) {
-		return marks.markPage(w.getFlushedReader(), keys)
-	})
-	marks.mayRepeat = true
-	for _, snapshot := range separated.listSnapshots() {
-		if err == nil {
-			err = c.markSnapshot(ctx, marks, snapshot)
+	c.scanDuration = 0
+	if err := c.markRecords(ctx, marks); err != nil {
+		return err
+	}
+	c.markedTables = marks.markedTables
+	c.liveBytes.Store(marks.census.SumLiveBytes())
+	c.censusCount.Add(1)
+	keptBytes := c.measureLimits().keptBytes
+	c.wasScarce = w.fs.space.isScarce.Load()
+	if maxMarkCount := maxMarksPerByte * separated.maxCensusBytes; marks.census.SumLiveRecords() > maxMarkCount {
+		return c.collectParts(ctx, marks, marks.census.SplitVictims(keptBytes, maxMarkCount))
+	}
+	return classifyValueLogError(separated.log.Collect(ctx, marks.census, marks.mayBeLive, keptBytes, c.getRewriteOptions()))
+}
+
+// collectParts repeats steps 2 to 5 for each of parts, because the filter of whole is saturated.
+func (c *valueCollector) collectParts(ctx context.Context, whole *recordMarks, parts []valuelog.CensusPart) error {
+	log := c.buffer.separated.log
+	if err := log.RemoveUnreferenced(ctx, whole.census, c.getRewriteOptions()); err != nil {
+		return classifyValueLogError(err)
+	}
+	for _, part := range parts {
+		clear(whole.filter.words)
+		marks := &recordMarks{
+			census: log.NewPartialCensus(part), isPartial: true, seed: whole.seed, filter: whole.filter, scannedTables: whole.scannedTables,
 		}
+		if err := c.markRecords(ctx, marks); err != nil {
+			return err
+		}
+		if err := log.Collect(ctx, marks.census, marks.mayBeLive, part.KeptBytes, c.getRewriteOptions()); err != nil {
+			return classifyValueLogError(err)
+		}
+	}
+	return nil
+}
+
+// markRecords runs steps 2 to 4.
+func (c *valueCollector) markRecords(ctx context.Context, marks *recordMarks) error {
+	scanStart := time.Now()
+	err := scanRowPages(ctx, newPrefixSpan(prefixRow), c.newTask(), func(keys span) ([]byte, error) {
+		return marks.markPage(c.buffer.getFlushedReader(), keys)
+	})
+	if err == nil {
+		err = c.markSnapshots(ctx, marks)
 	}
 	if err != nil {
 		return err
 	}
-	c.scanEnd, c.scanDuration = time.Now(), time.Since(scanStart)
-	c.markedTables = marks.markedTables
-	separated.reads.waitForReads()
-	c.liveBytes.Store(marks.census.SumLiveBytes())
-	c.censusCount.Add(1)
-	keptBytes := c.measureLimits().keptBytes
-	return classifyValueLogError(separated.log.Collect(ctx, marks.census, marks.mayBeLive, keptBytes, c.getRewriteOptions()))
+	c.scanEnd, c.scanDuration = time.Now(), c.scanDuration+time.Since(scanStart)
+	c.buffer.separated.reads.waitForReads()
+	return nil
 }
 
+// listSnapshots returns the oldest first.
 func (s *separatedRows) listSnapshots() []*resolvingSnapshot {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
-	return slices.Collect(maps.Keys(s.snapshots))
+	return slices.SortedFunc(maps.Keys(s.snapshots), func(a, b *resolvingSnapshot) int { return cmp.Compare(a.sequence, b.sequence) })
+}
+
+// markSnapshots skips a snapshot if an older one has marked all its records of the census. A state has only those records
+// below an older state's end of the value log that the older state has too.
+func (c *valueCollector) markSnapshots(ctx context.Context, marks *recordMarks) error {
+	marks.mayRepeat = true
+	// markedEnd is the end of the value log in the last snapshot that was scanned completely.
+	var markedEnd uint64
+	for _, snapshot := range c.buffer.separated.listSnapshots() {
+		end, err := snapshot.readValueLogEnd()
+		if err != nil {
+			return err
+		}
+		if !marks.census.OverlapsRange(markedEnd, end) {
+			continue
+		}
+		isComplete, err := c.markSnapshot(ctx, marks, snapshot)
+		if err != nil {
+			return err
+		}
+		if isComplete {
+			markedEnd = end
+		}
+	}
+	return nil
 }
 
 // markSnapshot ends early if the snapshot is closed.
-func (c *valueCollector) markSnapshot(ctx context.Context, marks *recordMarks, snapshot *resolvingSnapshot) error {
+func (c *valueCollector) markSnapshot(ctx context.Context, marks *recordMarks, snapshot *resolvingSnapshot) (isComplete bool, err error) {
 	startBytes := marks.markedBytes
-	return scanRowPages(ctx, newPrefixSpan(prefixRow), c.newTask(), func(keys span) ([]byte, error) {
+	err = scanRowPages(ctx, newPrefixSpan(prefixRow), c.newTask(), func(keys span) ([]byte, error) {
 		if !snapshot.tryAddReference() {
 			return nil, nil
 		}
 		next, err := marks.markPage(snapshot.base, keys)
-		snapshot.separated.snapshotMutex.Lock()
-		snapshot.pinnedBytes = marks.markedBytes - startBytes
-		snapshot.separated.snapshotMutex.Unlock()
+		isComplete = next == nil
+		if !marks.isPartial {
+			snapshot.separated.snapshotMutex.Lock()
+			snapshot.pinnedBytes = marks.markedBytes - startBytes
+			snapshot.separated.snapshotMutex.Unlock()
+		}
 		return next, errors.Join(err, snapshot.close())
 	})
+	return isComplete, err
 }
 
 // recordMarks holds the records that a census has found.
 type recordMarks struct {
 	census *valuelog.Census
-	filter *keyFilter
+	// isPartial says that census covers a valuelog.CensusPart.
+	isPartial bool
+	filter    *keyFilter
 	// seed differs between censuses, and so do the false positives.
 	seed maphash.Seed
 	// Only scannedTables can have a pointer to a record of the census, and markedTables have one. Both hold getTableBit.
@@ -300,6 +372,9 @@ func (m *recordMarks) markPage(source pebbleReader, keys span) (next []byte, err
 			return
 		}
 		m.markedTables |= getTableBit(key)
+		if !m.census.CoversRecord(pointer.id) {
+			return
+		}
 		size := len(key) + pointer.size
 		if m.mayRepeat && m.mayBeLive(pointer.id) {
 			size = 0

@@ -18,6 +18,8 @@ type Census struct {
 	usages []fileUsage
 	// ends holds those of files, in few cache lines.
 	ends []uint64
+	// liveCounts holds the number of references to each of files, like fileUsage.liveBytes.
+	liveCounts []int64
 }
 
 type fileUsage struct {
@@ -25,11 +27,20 @@ type fileUsage struct {
 	liveBytes    int64
 }
 
+// CensusPart is a range of IDs, with the garbage that a collection leaves in it.
+type CensusPart struct {
+	first, end uint64
+	KeptBytes  int64
+}
+
 // NewCensus covers the files that end at or before end. Collect must receive it before any other rewrite.
-func (l *Log) NewCensus(end uint64) *Census {
+func (l *Log) NewCensus(end uint64) *Census { return l.NewPartialCensus(CensusPart{end: end}) }
+
+// NewPartialCensus is NewCensus for the files that end within part.
+func (l *Log) NewPartialCensus(part CensusPart) *Census {
 	files := *l.files.Load()
-	files = files[:findFile(files, end)]
-	created := &Census{files: files, usages: make([]fileUsage, len(files))}
+	files = files[findFile(files, part.first):findFile(files, part.end)]
+	created := &Census{files: files, usages: make([]fileUsage, len(files)), liveCounts: make([]int64, len(files))}
 	for _, current := range files {
 		created.ends = append(created.ends, current.end)
 	}
@@ -39,10 +50,53 @@ func (l *Log) NewCensus(end uint64) *Census {
 // AddReference must be called for every record that may still be read. size only guides the choice of files: it is that
 // of the record's key and value, or 0 if the record has probably been counted.
 func (c *Census) AddReference(id uint64, size int) {
-	if offset, _ := slices.BinarySearch(c.ends, id+1); offset < len(c.files) {
+	if c.CoversRecord(id) {
+		offset, _ := slices.BinarySearch(c.ends, id+1)
 		c.usages[offset].isReferenced = true
 		c.usages[offset].liveBytes += int64(size)
+		c.liveCounts[offset] += int64(min(size, 1))
 	}
+}
+
+// CoversRecord reports whether id is in the range of the census's files. Collect asks about no other.
+func (c *Census) CoversRecord(id uint64) bool {
+	return len(c.files) > 0 && id >= c.files[0].first && id < c.ends[len(c.ends)-1]
+}
+
+// OverlapsRange reports whether CoversRecord holds for an ID with first <= ID < end.
+func (c *Census) OverlapsRange(first, end uint64) bool {
+	return len(c.files) > 0 && max(first, c.files[0].first) < min(end, c.ends[len(c.ends)-1])
+}
+
+// SumLiveRecords returns the number of records that were counted.
+func (c *Census) SumLiveRecords() (recordCount int64) {
+	for _, liveCount := range c.liveCounts {
+		recordCount += liveCount
+	}
+	return recordCount
+}
+
+// SplitVictims returns ranges that hold the files that Collect would copy for keptBytes. Each has one file, or at most
+// maxLiveCount live records.
+func (c *Census) SplitVictims(keptBytes, maxLiveCount int64) (parts []CensusPart) {
+	// Both sums begin at the first file of the last part.
+	var liveCount, skippedBytes int64
+	for offset, isVictim := range c.selectVictims(keptBytes) {
+		current := c.files[offset]
+		liveCount += c.liveCounts[offset]
+		switch {
+		case !c.usages[offset].isReferenced:
+		case !isVictim:
+			skippedBytes += current.byteCount - c.getLiveBytes(offset)
+		case len(parts) > 0 && liveCount <= maxLiveCount:
+			last := &parts[len(parts)-1]
+			last.end, last.KeptBytes = current.end, skippedBytes
+		default:
+			parts = append(parts, CensusPart{first: current.first, end: current.end})
+			liveCount, skippedBytes = c.liveCounts[offset], 0
+		}
+	}
+	return parts
 }
 
 // getLiveBytes is at most the file's size, which prefix compression can bring below that of its records.
@@ -130,6 +184,12 @@ func (l *Log) Collect(
 		}
 	}
 	return nil
+}
+
+// RemoveUnreferenced is Collect for only the files without a live record.
+func (l *Log) RemoveUnreferenced(ctx context.Context, census *Census, options RewriteOptions) error {
+	const unlimitedBytes = 1 << 62
+	return l.Collect(ctx, census, func(uint64) bool { return true }, unlimitedBytes, options)
 }
 
 func canJoin(first, last *file, outputBytes int64, options RewriteOptions) bool {
