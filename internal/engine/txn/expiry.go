@@ -2,6 +2,7 @@ package txn
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -285,8 +286,12 @@ func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) (byteC
 	s.writtenTables = nil
 	isExpired := false
 	s.logPanic("expire a row", s.catchPanic(func() { isExpired = r.transaction.EvaluateExpiry(s.getEnvironment(), unixMillis) }))
+	if isExpired {
+		s.linkIndexWrites(r.pending)
+		s.predecessors = s.overlay.appendPredecessors(s.predecessors, r.pending)
+	}
 	client := &e.independent
-	if len(s.dependencies) > 0 {
+	if len(s.dependencies) > 0 || slices.ContainsFunc(s.predecessors, (*commit.KeyOrder).IsPending) {
 		client = &e.dependent
 	}
 	client.waitingCount++
@@ -295,8 +300,6 @@ func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) (byteC
 		s.tracker.AddRead(s.caller, new(api.Response), s.dependencies)
 		return 0
 	}
-	s.linkIndexWrites(r.pending)
-	s.predecessors = s.overlay.appendPredecessors(s.predecessors, r.pending)
 	s.logWrite(r.pending, r.keyHash, e.scope)
 	return len(r.Operations[0].Key) + storedvalue.GetSize(r.keys[0].Value.Data) + r.transaction.CountIndexChangeBytes()
 }

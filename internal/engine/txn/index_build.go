@@ -2,6 +2,7 @@ package txn
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -22,7 +23,8 @@ import (
 //  2. It reads the index's progress row, which an earlier leader may have written.
 //  3. Workers scan the table in slices and derive their entries (index_scan.go).
 //  4. The sequencer logs one batch of entries at a time, with the new progress. A row that the overlay has changed since the
-//     scan is derived again, and the batch depends on that write.
+//     scan is derived again, and the batch depends on that write. If that write can wait for a lagging node, the row gets a
+//     batch of its own, without the progress, because later writes and reads of a batch's keys wait with it.
 //
 // After an abort it returns to step 1. So an index never has an entry without its row, and has all entries of the rows
 // before its progress. See journal/indexes.md.
@@ -65,7 +67,7 @@ type indexBuild struct {
 	definition *index.Definition
 	// barrierIndex is the end of the log when the attempt began.
 	barrierIndex uint64
-	// progress is nil before step 2 has ended. It includes the last batch.
+	// progress is nil before step 2 has ended. It includes the last batch, also one that does not store it.
 	progress  *index.Progress
 	isLoading bool
 	// slices are consecutive, and begin at progress.NextKey.
@@ -227,13 +229,26 @@ func (b *IndexBuilder) logBatch(now host.Time, build *indexBuild) {
 	batch := buildBatch{sequencer: s, definition: build.definition, pending: newPendingWrite(slice.entryCount + 1)}
 	limitBytes, progress := min(b.pace.sizer.GetLimit(), maxBuildBatchBytes), *build.progress
 	for ; len(slice.rows) > 0 && batch.byteCount < limitBytes; slice.rows = slice.rows[1:] {
-		if err := batch.addRow(&slice.rows[0]); err != nil {
-			b.recordFailure(build, slice.rows[0].key, err)
+		row, writeCount, dependencyCount := &slice.rows[0], len(batch.pending.hashes), len(s.dependencies)
+		err := batch.addRow(row)
+		isSuspendable := slices.ContainsFunc(s.dependencies[dependencyCount:], (*commit.Transaction).HasKeyOrders)
+		if isSuspendable && progress.RowCount > build.progress.RowCount {
+			batch.truncate(writeCount, dependencyCount)
+			break
+		}
+		if err != nil {
+			b.recordFailure(build, row.key, err)
 			build.dropSlices(0)
 			s.tracker.AddRead(s.caller, new(api.Response), s.dependencies)
 			return
 		}
-		progress.RowCount++
+		if progress.RowCount++; isSuspendable {
+			// The next batch stores this progress. It may have no row.
+			progress.NextKey, slice.rows = slices.Concat(row.key, []byte{0}), slice.rows[1:]
+			build.progress = &progress
+			b.logEntries(batch.pending)
+			return
+		}
 	}
 	if len(slice.rows) > 0 {
 		progress.NextKey = slice.rows[0].key
@@ -244,11 +259,20 @@ func (b *IndexBuilder) logBatch(now host.Time, build *indexBuild) {
 	}
 	batch.addEntry(index.Entry{Key: index.ProgressKey, Value: progress.Encode()})
 	build.progress, build.sentAt, build.sentBytes = &progress, now, batch.byteCount
+	b.logEntries(batch.pending)
+}
 
+// logEntries only waits for the dependencies if pending has no entry.
+func (b *IndexBuilder) logEntries(pending *pendingWrite) {
+	s := b.sequencer
+	if len(pending.hashes) == 0 {
+		s.tracker.AddRead(s.caller, new(api.Response), s.dependencies)
+		return
+	}
 	s.host.CountEvent("index_batch_logged")
-	batch.pending.entry.Kind = logentry.KindWrite
-	s.predecessors = s.overlay.appendPredecessors(s.predecessors, batch.pending)
-	s.logWrite(batch.pending, 0, b.scope)
+	pending.entry.Kind = logentry.KindWrite
+	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
+	s.logWrite(pending, 0, b.scope)
 }
 
 // buildBatch collects the writes of one entry of the log.
@@ -284,6 +308,15 @@ func (b *buildBatch) addRow(row *scannedRow) error {
 		b.addEntry(entry)
 	}
 	return err
+}
+
+// truncate reverts the last addRow. No further one may follow, because owners keeps its keys.
+func (b *buildBatch) truncate(writeCount, dependencyCount int) {
+	for _, write := range b.pending.entry.Writes[writeCount:] {
+		b.byteCount -= index.Entry{Key: write.Key, Value: write.Value}.GetSize()
+	}
+	b.pending.entry.Writes, b.pending.hashes = b.pending.entry.Writes[:writeCount], b.pending.hashes[:writeCount]
+	b.sequencer.dependencies = b.sequencer.dependencies[:dependencyCount]
 }
 
 // findOwner returns the key of the row that has the key of entry, or nil. If the scan has not seen entry, a write in the
