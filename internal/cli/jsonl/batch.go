@@ -72,12 +72,15 @@ func (b *batch) commitRows(ctx context.Context, rows []row) error {
 	if b.isLast { // Its rows are out of order.
 		b.nextLine, lastLine = slices.MinFunc(rows, compareLines).lineNumber, slices.MaxFunc(rows, compareLines).lineNumber
 	}
-	converted, expiredCount, err := b.convertExpiries(ctx, rows)
-	var written []row
+	var converted, written []row
+	var expiredCount int
 	var rule string
-	if err == nil {
-		written, rule, err = b.writeRows(ctx, converted, lastLine)
-	}
+	err := b.window.backoff.runAttempts(ctx, func() (err error) {
+		if converted, expiredCount, err = b.convertExpiries(ctx, rows); err == nil {
+			written, rule, err = b.writeRows(ctx, converted, lastLine)
+		}
+		return err
+	})
 	if half := len(rows) / 2; half > 0 && isRowRejection(err) {
 		if err := b.commitRows(ctx, rows[:half]); err != nil {
 			return err

@@ -138,7 +138,10 @@ func (b *batch) probeValues(ctx context.Context, step moveStep) error {
 			}
 			table, key := rows[0].table, string(rows[0].key)
 			operations = append(operations, client.Put(table, key, rows[0].value), client.Check(table, key).IfAbsent())
-			_, err := b.window.destination.Commit(ctx, client.WriteOptions{Scope: b.window.options.Scope}, operations...)
+			err := b.window.backoff.runAttempts(ctx, func() error {
+				_, err := b.window.destination.Commit(ctx, client.WriteOptions{Scope: b.window.options.Scope}, operations...)
+				return err
+			})
 			if findFailedCondition(err) != nil {
 				return nil
 			}

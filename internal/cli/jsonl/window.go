@@ -30,6 +30,7 @@ type window struct {
 	options      ImportOptions
 	maxBatchRows int
 	limiter      *rate.Limiter
+	backoff      *overloadBackoff
 	// uniqueIndexes is keyed by table.
 	uniqueIndexes map[string][]*index.Definition
 	seed          maphash.Seed
@@ -50,6 +51,7 @@ func newWindow(destination Destination, options ImportOptions) *window {
 	w := &window{
 		destination: destination, options: options, maxBatchRows: api.MaxOperations, limiter: rate.NewLimiter(rate.Inf, 0),
 		uniqueIndexes: map[string][]*index.Definition{}, seed: maphash.MakeSeed(), lastBatches: map[uint64]*batch{},
+		backoff:  newOverloadBackoff(),
 		deferred: deferredRows{rows: map[rowKey]deferredRow{}},
 		result:   ImportResult{FirstLine: options.StartLine, NextLine: options.StartLine, RowCountByRule: map[string]int{}},
 	}
