@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
@@ -58,6 +59,8 @@ func (c adminCluster) GetState() *metadata.State { return c.GetAdminState() }
 func (c adminCluster) GetAwaited() api.NodeSet { return c.instance.getWait().nodes }
 
 func (c adminCluster) GetReleases() map[string]api.Release { return c.instance.node.getReleases() }
+
+func (c adminCluster) GetRoundTrip() time.Duration { return c.instance.node.transport.GetRoundTrip() }
 
 func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) (admin.Health, error) {
 	result := c.instance.node.callMember(ctx, member, callRequest{Health: true, Author: auth.GetAuthor(ctx)})

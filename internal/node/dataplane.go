@@ -33,9 +33,10 @@ import (
 )
 
 const (
-	clientDrainTimeout   = 3 * time.Second
-	handoverTimeout      = time.Second
-	handoverPollInterval = 5 * time.Millisecond
+	clientDrainTimeout = 3 * time.Second
+	// A shutdown waits for a successor for handoverTimeout and handoverRoundTripCount round trips.
+	handoverTimeout, handoverRoundTripCount = time.Second, 8
+	handoverPollInterval                    = 5 * time.Millisecond
 	// resendGrace is how long a stopping leader confirms its successor's log. The writes that the handover has delayed
 	// would otherwise also wait for their first step's timeout, or under ALL for this node's restart.
 	resendGrace = 100 * time.Millisecond
@@ -215,7 +216,7 @@ func (d *dataPlane) shutDown() {
 	if view.State.Leader == view.Self {
 		defer d.history.handOver()
 	}
-	ctx, cancel = context.WithTimeout(d.instance.ctx, handoverTimeout)
+	ctx, cancel = context.WithTimeout(d.instance.ctx, handoverTimeout+handoverRoundTripCount*d.instance.node.transport.GetRoundTrip())
 	defer cancel()
 	for !hasOtherServingLeader(d.instance.getState(), view.Self) {
 		if !sleep.For(ctx, handoverPollInterval) {

@@ -22,7 +22,10 @@ import (
 
 const (
 	probeInterval = 200 * time.Millisecond
-	probeTimeout  = time.Second
+	// probeTimeout lets every node answer a call that is near enough for a link. Both take three round trips with TLS.
+	probeTimeout = transport.HandshakeTimeout
+	// bootstrapMargin is the part of reservationDuration that is left for a bootstrap to reach waitForCluster.
+	bootstrapMargin = time.Second
 	// reservationDuration is how long a reserved node waits for its bootstrap, and joins no cluster.
 	reservationDuration = 5 * time.Second
 )
@@ -228,7 +231,7 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 	select {
 	case n.discovery.bootstraps <- bootstrapRequest{state, result}:
 		return <-result
-	case <-time.After(probeTimeout):
+	case <-time.After(bootstrapMargin):
 		return errors.New("the node is no longer waiting for initialization")
 	}
 }

@@ -24,7 +24,7 @@ const (
 	majorityCheckInterval   = time.Second
 	clusterTimePollInterval = 20 * time.Millisecond
 	historySaveInterval     = 30 * time.Second
-	// historyHandoverTimeout bounds what the last exchange adds to a shutdown.
+	// historyHandoverTimeout bounds what the last exchange adds to a shutdown, beyond its round trips.
 	historyHandoverTimeout = 250 * time.Millisecond
 	// maxQueuedStateCount bounds the control states that wait for a comparison. Beyond it, changes are compared together.
 	maxQueuedStateCount = 64
@@ -325,7 +325,9 @@ func (k *historyService) recordEvent(event api.ClusterEvent) {
 
 // handOver gives a former leader's last records to its successor.
 func (k *historyService) handOver() {
-	ctx, cancel := context.WithTimeout(k.data.instance.ctx, historyHandoverTimeout)
+	const roundTripCount = 6 // The exchange takes two calls.
+	ctx, cancel := context.WithTimeout(k.data.instance.ctx,
+		historyHandoverTimeout+roundTripCount*k.data.instance.node.transport.GetRoundTrip())
 	defer cancel()
 	collected := make(chan struct{})
 	go func() {

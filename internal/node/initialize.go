@@ -75,7 +75,7 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 // moment earlier. If a node does not answer, it calls all again, because their reservations must overlap.
 func (c caller) reserveNodes(ctx context.Context, addresses map[string]string, clusterID string) error {
 	for {
-		err := joinErrors(c.callNodes(ctx, addresses, callRequest{Reserve: clusterID}, reservationDuration-probeTimeout))
+		err := joinErrors(c.callNodes(ctx, addresses, callRequest{Reserve: clusterID}, reservationDuration-bootstrapMargin))
 		if err == nil || errors.Is(err, transport.ErrRefused) || !sleep.For(ctx, probeInterval/4) {
 			return err
 		}

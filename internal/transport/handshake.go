@@ -35,7 +35,8 @@ const (
 	maxHandshakeBytes    = 1 << 20
 	messageHeaderBytes   = 8
 	offsetBytes          = 8
-	handshakeTimeout     = 3 * time.Second
+	// HandshakeTimeout covers three round trips with TLS, and so bounds the distance between two members.
+	HandshakeTimeout = 3 * time.Second
 )
 
 // ErrRefused reports that the other node answered a handshake or a call with an error.

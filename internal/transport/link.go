@@ -121,7 +121,7 @@ func (l *link) connect(ctx context.Context) (*outboundConnection, error) {
 	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	results := make(chan result)
 	for {

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,6 +112,25 @@ func (t *Transport) Close() {
 // GetCounters returns the live counters of channel.
 func (t *Transport) GetCounters(channel host.Channel) *Counters {
 	return &t.counters[channel.GetReceivingChannel()]
+}
+
+// GetRoundTrip returns the round trip to the most distant connected peer, as the handshakes have measured it, or 0. A peer
+// may have been slow in one, so each counts with its lowest, and the result is at most a third of HandshakeTimeout.
+func (t *Transport) GetRoundTrip() (longest time.Duration) {
+	for node := range t.links {
+		var samples []time.Duration
+		for channel := range t.links[node] {
+			if l := t.links[node][channel].Load(); l != nil {
+				if connection := l.connection.Load(); connection != nil {
+					samples = append(samples, connection.roundTrip)
+				}
+			}
+		}
+		if len(samples) > 0 {
+			longest = max(longest, slices.Min(samples))
+		}
+	}
+	return min(longest, HandshakeTimeout/3)
 }
 
 // SetPeers replaces the members. The first call includes this node. Its ID changes if it has started from a disk

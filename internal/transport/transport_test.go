@@ -101,7 +101,7 @@ func startPartitionedPair(t *testing.T) (measureRecovery func(time.Duration) tim
 
 func TestSilentConnectionIsReplaced(t *testing.T) {
 	measureRecovery := startPartitionedPair(t)
-	for _, duration := range []time.Duration{100 * time.Millisecond, time.Second, handshakeTimeout + time.Second} {
+	for _, duration := range []time.Duration{100 * time.Millisecond, time.Second, HandshakeTimeout + time.Second} {
 		t.Logf("traffic resumed %s after a partition of %s", measureRecovery(duration), duration)
 	}
 }
@@ -269,4 +269,12 @@ func TestLinkMustStateAnAddressAtWhichTheReceiverKnowsItsSender(t *testing.T) {
 			require.ErrorContains(t, err, "copy")
 		}
 	}
+}
+
+func TestRoundTripIsThatOfTheOpenLinks(t *testing.T) {
+	a, b := startPair(t, Config{}, Config{})
+	require.Zero(t, a.GetRoundTrip())
+	a.Send(b.peer.ID, host.ChannelControl, []byte("heartbeat"))
+	b.receiveMessage(t)
+	require.Positive(t, a.GetRoundTrip())
 }

@@ -60,7 +60,10 @@ type Cluster interface {
 	RecordEvent(event api.ClusterEvent)
 	// GetReleases returns the last known release of the members, by name.
 	GetReleases() map[string]api.Release
-	// ProbeNode succeeds if member's process answers. It and Execute pass on the api.Author of ctx.
+	// GetRoundTrip returns the result of transport.Transport.GetRoundTrip.
+	GetRoundTrip() time.Duration
+	// ProbeNode succeeds if member's process answers within transport.HandshakeTimeout. It and Execute pass on the
+	// api.Author of ctx.
 	ProbeNode(ctx context.Context, member *metadata.Member) (Health, error)
 	// FetchOldPasswordUses returns respserver.Server.ListOldPasswordUses of member, or nil if that does not answer.
 	FetchOldPasswordUses(ctx context.Context, member *metadata.Member) map[string]*api.PasswordUse
@@ -255,8 +258,9 @@ func (c *call) checkContext() error {
 	return nil
 }
 
+// fetchLeaderStatus waits for timeout beyond the network's round trip.
 func (c *call) fetchLeaderStatus(timeout time.Duration) (status api.LeaderStatus, err error) {
-	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	ctx, cancel := context.WithTimeout(c.ctx, timeout+c.GetRoundTrip())
 	defer cancel()
 	response, err := c.Execute(ctx, &api.Request{Kind: api.KindStatus})
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,8 @@ func newMockCluster(t *testing.T, users ...metadata.User) *mockCluster {
 }
 
 func (*mockCluster) GetBackupSource() *backup.Source { return backup.NewSource(nil, nil) }
+
+func (*mockCluster) GetRoundTrip() time.Duration { return 0 }
 
 func (*mockCluster) GetConsumers() admin.Consumers { return nil }
 

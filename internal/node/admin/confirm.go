@@ -29,12 +29,10 @@ type unmetRequirement struct{ subject, cause string }
 // fetchAvailabilities probes the members, because the leader notices a failure only after a timeout. It returns the
 // present availability, that after the lagging replicas have caught up, and that after the silent members have too.
 func (c *call) fetchAvailabilities(state *metadata.State) ([]availability, api.LeaderStatus) {
-	ctx, cancel := context.WithTimeout(c.ctx, leaderStatusTimeout)
-	defer cancel()
 	errs := make([]error, len(state.Members))
 	var probes sync.WaitGroup
 	for i := range state.Members {
-		probes.Go(func() { _, errs[i] = c.ProbeNode(ctx, &state.Members[i]) })
+		probes.Go(func() { _, errs[i] = c.ProbeNode(c.ctx, &state.Members[i]) })
 	}
 	// Without the leader's answer, every reachable data node counts as confirming.
 	leader, _ := c.fetchLeaderStatus(leaderStatusTimeout)

@@ -122,7 +122,7 @@ func (c *call) adviseScope(argument api.AdviceArgument) (result api.ScopeAdvice,
 		return result, fmt.Errorf("scope %q has no DEGRADE ON, and so no timeout to choose: it is %s", named.Name,
 			definition.Text)
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, historyFetchTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, historyFetchTimeout+3*c.GetRoundTrip())
 	defer cancel()
 	fetchErr := c.FetchRecentHistory(ctx)
 	result, err = c.GetHistory().ComputeAdvice(named.Name, definition, targetShare, period)

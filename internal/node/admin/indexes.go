@@ -7,11 +7,16 @@ import (
 	"errors"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/index"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
+
+// maxConcurrentIndexReads lets the two reads of each of 1,024 indexes end within four round trips to the leader.
+const maxConcurrentIndexReads = 512
 
 var errMissingIndexTable = errors.New("table is required")
 
@@ -45,7 +50,7 @@ func (c *call) requireIndexAdmin(table string) error {
 
 // listIndexes omits the tables that the user may not read, because a failure names a key.
 func (c *call) listIndexes(filter api.IndexName) ([]api.IndexStatus, error) {
-	state, statuses := c.GetState(), []api.IndexStatus{}
+	state := c.GetState()
 	if filter.Table != "" {
 		if err := auth.Authorize(state, c.user, auth.Read, filter.Table); err != nil {
 			return nil, err
@@ -55,44 +60,51 @@ func (c *call) listIndexes(filter api.IndexName) ([]api.IndexStatus, error) {
 		}
 	}
 	isSelected := func(name, selected string) bool { return selected == "" || name == selected }
+	var describers []func() (api.IndexStatus, error)
 	for _, parent := range state.ListClientTables() {
 		if !isSelected(parent.Name, filter.Table) || auth.Authorize(state, c.user, auth.Read, parent.Name) != nil {
 			continue
 		}
 		fetchDetails := sync.OnceValue(func() map[string]string { return c.fetchFailureDetails(parent.Name) })
+		addFailure := func(definition *metadata.Index, cause, advice string) {
+			describers = append(describers, func() (api.IndexStatus, error) {
+				return api.IndexStatus{
+					IndexDefinition: describeIndex(parent.Name, definition), State: api.IndexFailed,
+					Error: cmp.Or(fetchDetails()[definition.Name], cause) + advice,
+				}, nil
+			})
+		}
 		for _, table := range state.ListIndexes(parent.ID) {
-			if !isSelected(table.Index.Name, filter.Name) {
-				continue
+			switch {
+			case !isSelected(table.Index.Name, filter.Name):
+			case table.Index.Failure != "":
+				addFailure(table.Index, table.Index.Failure,
+					"; the index still refuses duplicates: correct that row, and create the index again without dropping it")
+			default:
+				describers = append(describers, func() (api.IndexStatus, error) { return c.describeBuild(parent.Name, &table) })
 			}
-			if cause := table.Index.Failure; cause != "" {
-				statuses = append(statuses, api.IndexStatus{
-					IndexDefinition: describeIndex(parent.Name, table.Index), State: api.IndexFailed,
-					Error: cmp.Or(fetchDetails()[table.Index.Name], cause) +
-						"; the index still refuses duplicates: correct that row, and create the index again without dropping it",
-				})
-				continue
-			}
-			status, err := c.describeBuild(parent.Name, &table)
-			if err != nil {
-				return nil, err
-			}
-			statuses = append(statuses, status)
 		}
 		for _, failed := range parent.FailedIndexes {
 			if isSelected(failed.Name, filter.Name) {
-				statuses = append(statuses, api.IndexStatus{
-					IndexDefinition: describeIndex(parent.Name, &failed.Index), State: api.IndexFailed,
-					Error: cmp.Or(fetchDetails()[failed.Name], failed.Cause),
-				})
+				addFailure(&failed.Index, failed.Cause, "")
 			}
 		}
 	}
-	return statuses, nil
+	statuses := make([]api.IndexStatus, len(describers))
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentIndexReads)
+	for i, describe := range describers {
+		reads.Go(func() (err error) {
+			statuses[i], err = describe()
+			return err
+		})
+	}
+	return statuses, reads.Wait()
 }
 
 // fetchFailureDetails returns api.LeaderStatus.IndexFailures, or nil if the leader does not answer.
 func (c *call) fetchFailureDetails(parentName string) map[string]string {
-	ctx, cancel := context.WithTimeout(auth.WithRight(c.ctx, auth.Read, parentName), leaderStatusTimeout)
+	ctx, cancel := context.WithTimeout(auth.WithRight(c.ctx, auth.Read, parentName), leaderStatusTimeout+c.GetRoundTrip())
 	defer cancel()
 	var status api.LeaderStatus
 	response, err := c.Execute(ctx, &api.Request{Kind: api.KindStatus, Table: []byte(parentName)})

@@ -68,7 +68,7 @@ func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, e
 	// Without the leader's answer, every eligible node counts as awaited.
 	leaderStatus, _ := c.fetchLeaderStatus(leaderStatusTimeout)
 	if state := c.GetState(); leaderStatus.Epoch == 0 {
-		nodes, healths := c.describeNodes(state, nil)
+		nodes, healths := c.describeNodes(c.ctx, state, nil)
 		if c.GetAwaited().Contains(member.ID) {
 			clear(healths) // The wait is this node's own, so a member with a later state would not declare the loss.
 		}
@@ -95,7 +95,7 @@ func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, e
 // incarnation could then never join.
 func (c *call) checkRemainingVoters(member *metadata.Member) error {
 	state := c.GetState()
-	_, healths := c.describeNodes(state, nil)
+	_, healths := c.describeNodes(c.ctx, state, nil)
 	var voting api.NodeSet
 	for i := range state.Members {
 		if healths[i].Epoch != 0 && !state.Members[i].Learner {

@@ -17,7 +17,11 @@ import (
 
 const (
 	leaderStatusTimeout = time.Second
-	probeTimeout        = 500 * time.Millisecond
+	// exitProbeTimeout exceeds replicastate.SilenceTimeout. A distant member need not answer within it.
+	exitProbeTimeout = 500 * time.Millisecond
+	// A probe takes three round trips with TLS. The status waits for two of the longest, and for statusProbeMargin, which
+	// covers the third, or all three to a member up to 330 ms away to which this node has no link.
+	statusProbeMargin = time.Second
 )
 
 func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
@@ -25,7 +29,9 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 	leader, _ := c.fetchLeaderStatus(leaderStatusTimeout)
 	leader = c.verifyStreamingReplicas(leader)
 	state, awaited := c.getVisibility().MaskState(), c.GetAwaited()
-	nodes, healths := c.describeNodes(state, leader.Replicas)
+	ctx, cancel := context.WithTimeout(c.ctx, statusProbeMargin+2*c.GetRoundTrip())
+	defer cancel()
+	nodes, healths := c.describeNodes(ctx, state, leader.Replicas)
 	unreachable := findUnreachable(state, nodes)
 	status := api.ClusterStatus{
 		ClusterID: state.ClusterID, AnsweredBy: c.GetName(), Leader: getLeadership(&leader).Leader,
@@ -75,7 +81,7 @@ func listUnadmitted(state *metadata.State, healths []Health) (warnings []string)
 // verifyStreamingReplicas returns a status in which no replica is streaming whose process had exited before the call.
 // The leader notices an exit only after replicastate.SilenceTimeout, and an operator stops the next node on that state.
 func (c *call) verifyStreamingReplicas(leader api.LeaderStatus) api.LeaderStatus {
-	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, exitProbeTimeout)
 	defer cancel()
 	state := c.GetState()
 	var doubts sync.Map
@@ -99,7 +105,7 @@ func (c *call) verifyStreamingReplicas(leader api.LeaderStatus) api.LeaderStatus
 	}
 	probes.Wait()
 	if hasTimeout.Load() {
-		// probeTimeout exceeds the silence timeout, so the leader can now tell a dead host from a slow probe.
+		// exitProbeTimeout exceeds the silence timeout, so the leader can now tell a dead host from a slow probe.
 		leader, _ = c.fetchLeaderStatus(leaderStatusTimeout)
 	}
 	for i := range leader.Replicas {
@@ -161,9 +167,7 @@ func joinClientAddresses(state *metadata.State, nodes api.NodeSet) string {
 
 // describeNodes probes, in parallel, the members that replicas does not describe. Both results are in the order of
 // state.Members, and a Health is zero unless its member has answered a probe.
-func (c *call) describeNodes(state *metadata.State, replicas []api.ReplicaStatus) ([]api.NodeStatus, []Health) {
-	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
-	defer cancel()
+func (c *call) describeNodes(ctx context.Context, state *metadata.State, replicas []api.ReplicaStatus) ([]api.NodeStatus, []Health) {
 	nodes := convertAll(state.Members, describeMember)
 	healths := make([]Health, len(nodes))
 	var probes sync.WaitGroup

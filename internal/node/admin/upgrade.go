@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -58,15 +57,13 @@ func (c *call) getUpgradeStatus(struct{}) (api.UpgradeStatus, error) {
 		ClusterVersion: state.GetClusterVersion(), Nodes: make([]api.NodeRelease, len(members)),
 		Routers: []api.RouterRelease{}, Blockers: []string{},
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, 2*probeTimeout)
-	defer cancel()
 	routers := make([][]api.RouterRelease, len(members))
 	archivers := make([]api.Release, len(members))
 	var probes sync.WaitGroup
 	for i, member := range members {
 		probes.Go(func() {
 			status.Nodes[i] = api.NodeRelease{Name: member.Name, Release: lastReleases[member.Name]}
-			if health, err := c.ProbeNode(ctx, &member); err == nil {
+			if health, err := c.ProbeNode(c.ctx, &member); err == nil {
 				status.Nodes[i].Release = health.Release
 				status.Nodes[i].Reachable, status.Nodes[i].UnconvertedBytes = true, health.UnconvertedBytes
 				routers[i], archivers[i] = health.Routers, health.ArchiverRelease
