@@ -54,7 +54,8 @@ func TestIsolatedNodeEndsEveryAccessWithinItsTimeout(t *testing.T) {
 	const accessTimeout = 2 * time.Second
 	for _, fault := range isolatingFaults {
 		t.Run(fault, func(t *testing.T) {
-			f := startFixture(t, devcluster.Options{Settings: []string{"access_timeout=" + accessTimeout.String()}})
+			// The commands' timeouts add up to 30 s. After a quarter of request_id_retention, a node closes its connections.
+			f := startFixture(t, devcluster.Options{Settings: []string{"access_timeout=" + accessTimeout.String(), "request_id_retention=10m"}})
 			set := f.prepareCommands(adminRights)
 			f.injectFault(fault, f.replica.Name)
 			f.dropSubject()
