@@ -25,6 +25,8 @@ const (
 	quorumCheckTicks = 5
 	// maxElectionBackoff bounds the doubling of the election timeout after failed candidacies.
 	maxElectionBackoff = 5
+	// maxTermBackoff is the same after terms as a controller without a commit. It suffices for a clock that is 100 times too fast.
+	maxTermBackoff = 8
 )
 
 // raftObserver receives the events of a raftGroup.
@@ -56,6 +58,8 @@ type raftGroup struct {
 	controller         api.NodeID
 	heardAt            host.Time
 	tickAt, campaignAt host.Time
+	// failedTermCount counts this node's consecutive terms as a controller that have ended without a commit.
+	failedTermCount int
 	// candidacyCount counts the candidacies since a controller was last known.
 	candidacyCount int
 	// isDeleted says that the next committed entry deletes this node. It may be the only one that knows of the
@@ -111,7 +115,7 @@ func (g *raftGroup) advance() {
 	g.drainRaft()
 	if g.isController() {
 		if g.takeTick(&g.tickAt, g.options.getRaftTick()) {
-			g.raw.Tick()
+			g.tickController()
 		}
 	} else if g.now >= g.campaignAt {
 		// A lost pre-vote changes nothing on any disk, so it is repeated soon. A node whose disk is behind
@@ -175,6 +179,20 @@ func (g *raftGroup) processRaftOutput(m *raftpb.Message) {
 		} else {
 			g.deliverWhenDurable(response)
 		}
+	}
+}
+
+// tickController lets the others campaign first if the controller steps down without having committed anything. Its clock
+// may be so fast that it wins every election, and then never waits for an answer.
+func (g *raftGroup) tickController() {
+	if g.log.appliedTerm == g.log.term {
+		g.failedTermCount = 0
+	}
+	g.raw.Tick()
+	if g.raw.BasicStatus().RaftState != raft.StateLeader && g.log.appliedTerm < g.log.term {
+		g.drainRaft()
+		g.failedTermCount = min(g.failedTermCount+1, maxTermBackoff)
+		g.scheduleCampaign(electionTicks * g.options.getRaftTick() << g.failedTermCount)
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -341,6 +342,27 @@ func TestExpiryIgnoresTheScopeOfItsTable(t *testing.T) {
 			s.killNodes(down)
 			s.runFor(1500 * time.Millisecond)
 			s.requireValue("bookings", "k", "")
+		})
+	}
+}
+
+func TestFastClockPreventsNoElectionOverSlowLinks(t *testing.T) {
+	for _, rate := range []float64{4, 20, 100} {
+		t.Run(fmt.Sprint("rate=", rate), func(t *testing.T) {
+			config := newScenarioConfig(threeByThree)
+			config.groupDelay = 15 * time.Millisecond
+			s := createScenario(t, config)
+			stoppedNames := "w1," + s.waitForLeader(1)
+			s.runFor(time.Second)
+			s.killNodes(stoppedNames)
+			s.startNodes(stoppedNames)
+			fastNode := s.findNode("b1")
+			s.oracle.clockFaults.node, s.oracle.clockFaults.jumpEpoch = fastNode, math.MaxUint64
+			fastNode.clock.setRate(s.now, rate)
+			isElected := s.waitUntil(20*time.Second, func() bool { return s.state.Epoch > 1 && s.findLeader() != nil })
+			require.True(t, isElected)
+			fastNode.clock.setRate(s.now, 1)
+			s.waitForElection(2)
 		})
 	}
 }
