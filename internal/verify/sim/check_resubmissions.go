@@ -62,13 +62,14 @@ func writesKey(c *call, key tableKey) bool {
 }
 
 // findNewerWrite returns a write up to rank that the lost write of c would replace on key, or nil. ADDs commute, unless
-// the counter has expired.
+// the counter has expired. An expiry does not count if an earlier lost write has replaced the row since.
 func (o *serialOrder) findNewerWrite(c *call, lost api.Position, key tableKey, rank int) *loggedWrite {
 	var newerAdd *loggedWrite
 	hasExpired := false
 	for _, state := range o.model[key][:o.model.countStates(key, rank)] {
 		switch writer := state.writer; {
 		case !lost.Less(writer.getOriginalPosition()):
+			hasExpired = hasExpired && (isExpiry(writer) || onlyAdds(o.attempts[writer.getIdentity()][0], key))
 		case isExpiry(writer):
 			hasExpired = true
 		case !onlyAdds(c, key) || !onlyAdds(o.attempts[writer.getIdentity()][0], key):
