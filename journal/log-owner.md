@@ -26,6 +26,10 @@ Two cases are refused. One is a copy at another path that is given the original'
 
 `recover` without `--in-place` appends nothing, so it reads the log where it is.
 
-## What remains
+## Another mount point
 
-A snapshot with the same inodes passes for the owner if the original has left the parent directory of its recorded path, or is not mounted ([F1153](bugs/f1153-snapshot-deletes-original-log.md)).
+A snapshot has the owner's inodes. If the original is not mounted, or has moved, nothing tells the snapshot from the original at another mount point ([F1153](bugs/f1153-snapshot-deletes-original-log.md)).
+So both count as a copy: the owner must lie on the file system that now has its recorded path, or the nearest ancestor of that path. Both device numbers are read at once, so a new mount does not matter.
+A start that names the log with `--log-dir` is the operator's statement that this is the node, and adopts the log unless the original is in sight.
+
+The cost: `recover --in-place` on a survivor's disk at another mount point first copies the log to that disk.

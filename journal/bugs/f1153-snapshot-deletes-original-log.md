@@ -9,7 +9,7 @@ No test had a copy with the recorded inode.
 
 **Fix.** The original's `current/log` counts under every name of the snapshot's link. The original is also found after a rename within its parent directory, such as the manual's `mv b1 b1.old`, by the recorded inode.
 
-**What remains.** A snapshot passes for the owner if the original is elsewhere, or not mounted. It then looks the same as the original at another mount point.
-The device number would separate most of those cases, but it changes when a survivor's disk moves to the machine of the recovery. Each such survivor would copy its log, and then refuse its own `--log-dir`.
+That left a snapshot whose original is elsewhere, or not mounted, which looks the same as the original at another mount point. A recorded device number was rejected: it changes between mounts, and a survivor would then refuse its own `--log-dir`.
+Now [neither of the two may delete the log](../log-owner.md#another-mount-point), and either may adopt it with `--log-dir`.
 
-**Tests.** `TestSnapshotLeavesTheOriginalLogUnchanged`, `TestOriginalIsFoundAfterARenameInItsParent` and `TestKnownBugSnapshotTakesTheLogOfAMovedOriginal` in `internal/node/datadir`.
+**Tests.** `TestSnapshotLeavesTheOriginalLogUnchanged`, `TestOriginalIsFoundAfterARenameInItsParent`, `TestSnapshotLeavesTheLogOfAnAbsentOriginalUnchanged` and `TestDataDirectoryAtAnotherMountPointAdoptsItsLog` in `internal/node/datadir`.

@@ -183,7 +183,7 @@ func (d *Directory) followRemount() error {
 		}
 		moved := filepath.Join(d.logDirectory, filepath.Base(target))
 		isThere := isPresent(moved) || isPresent(moved+temporarySuffix)
-		isOwnLogPresent := isPresent(target) && (readLogOwner(target).Path == "" || isLogOwner(d.Path, link))
+		isOwnLogPresent := isPresent(target) && (readLogOwner(target).Path == "" || mayAdoptLog(d.Path, link))
 		if !isLogName(filepath.Base(target)) || isOwnLogPresent || !isThere || moved == target {
 			continue
 		}

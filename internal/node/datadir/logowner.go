@@ -13,7 +13,7 @@ import (
 )
 
 // A copy of a data directory has the original's links, and the same contents in every file. So each directory that a link
-// leads to records its owner by inode, which a rename or another mount point keeps, and a copy does not. Any other data
+// leads to records its owner by inode, which a rename keeps, and a copy does not, and by path. Any other data
 // directory copies the log before it writes, and deletes only its own link. See journal/log-owner.md.
 
 // logOwnerName has the prefix originName, so that no release copies the file when it moves a log.
@@ -75,8 +75,27 @@ func (o logOwner) isOtherDirectory(root, link string) bool {
 	})
 }
 
-// isLogOwner reports whether the data directory at root may change the target of link, which lies in it.
+// isOnSameFileSystem reports whether root lies on the file system that now has o.Path, or its nearest ancestor.
+func (o logOwner) isOnSameFileSystem(root string) bool {
+	path := o.Path
+	for !isPresent(path) && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+	}
+	recorded, recordedErr := os.Stat(path)
+	own, ownErr := os.Stat(root)
+	return recordedErr == nil && ownErr == nil && recorded.Sys().(*syscall.Stat_t).Dev == own.Sys().(*syscall.Stat_t).Dev
+}
+
+// isLogOwner reports whether the data directory at root may change the target of link, which lies in it. At another
+// mount point the owner cannot be told from its snapshot, so neither may until it has adopted the log.
 func isLogOwner(root, link string) bool {
+	recorded := readLogOwner(link)
+	own, _ := describeOwner(root, link)
+	return mayAdoptLog(root, link) && (recorded.LogInode != own.LogInode || recorded.isOnSameFileSystem(root))
+}
+
+// mayAdoptLog reports whether nothing shows the data directory at root to be a copy of the owner of link's target.
+func mayAdoptLog(root, link string) bool {
 	recorded := readLogOwner(link)
 	own, err := describeOwner(root, link)
 	return err == nil && recorded.Path != "" && !recorded.isOtherDirectory(root, link) &&
@@ -94,7 +113,7 @@ func (d *Directory) adoptLog() error {
 		return err
 	}
 	// A copy at the owner's own path has replaced it.
-	if owner := readLogOwner(target).Path; owner != "" && !isSameFile(owner, d.Path) && !d.ownsLog() {
+	if owner := readLogOwner(target).Path; owner != "" && !isSameFile(owner, d.Path) && !mayAdoptLog(d.Path, link) {
 		return fmt.Errorf("%w: the log %s belongs to the data directory that last ran at %s, of which %s is a copy; give "+
 			"the copy another --log-dir; only if it replaces that directory, delete %s",
 			ErrUnpaired, target, owner, d.Path, filepath.Join(target, logOwnerName))

@@ -114,11 +114,25 @@ func TestOriginalIsFoundAfterARenameInItsParent(t *testing.T) {
 	require.True(t, isLogOwner(path+".old", GetLogPath(path+".old")), "a copy in the same parent has another inode")
 }
 
-// The rest of F1153: the original has left its parent directory, and should keep its log.
-func TestKnownBugSnapshotTakesTheLogOfAMovedOriginal(t *testing.T) {
+// absentOwnerPath lies on another file system than any temporary directory.
+const absentOwnerPath = "/dev/absent/b1"
+
+func TestSnapshotLeavesTheLogOfAnAbsentOriginalUnchanged(t *testing.T) {
 	path := createLog(t, t.TempDir())
 	snapshotPath := copyDirectory(t, path)
-	renameDirectory(t, path)
-	recordOwner(t, snapshotPath, path)
-	require.True(t, isLogOwner(snapshotPath, GetLogPath(snapshotPath)))
+	recordOwner(t, snapshotPath, absentOwnerPath)
+	d := lockForTest(t, snapshotPath, "")
+	require.NoError(t, d.RelocateLog())
+	require.False(t, hasSeparateLog(t, d))
+	requireSegment(t, GetLogPath(snapshotPath))
+	requireSegment(t, GetLogPath(path))
+}
+
+func TestDataDirectoryAtAnotherMountPointAdoptsItsLog(t *testing.T) {
+	logDirectory := t.TempDir()
+	path := createLog(t, logDirectory)
+	recordOwner(t, path, absentOwnerPath)
+	d := lockForTest(t, path, logDirectory)
+	require.True(t, hasSeparateLog(t, d) && d.ownsLog())
+	requireSegment(t, GetLogPath(path))
 }
