@@ -2,7 +2,8 @@
 //
 // A [Client] is safe for concurrent use, and pipelines concurrent calls. It gives every write a request
 // ID, and resends it through another node when a node fails, so a write takes effect at most once.
-// A failed write has had no effect, unless its error matches [ErrUnknown].
+// A failed write has had no effect, unless its error matches [ErrUnknown]. An error of authentication or
+// permission speaks only for the attempt that it answers.
 package client
 
 import (

@@ -37,13 +37,13 @@ func (c *call) planOutage(argument api.PlanArgument) (api.Plan, error) {
 	return plan, nil
 }
 
-// selectNodes prefers a node to a group of the same name.
+// selectNodes prefers a node to a group of the same name. A group includes its members of every role.
 func selectNodes(state *metadata.State, names []string) (nodes api.NodeSet, err error) {
 	if len(names) == 0 {
 		return 0, errors.New("down is required: expected names of nodes or groups")
 	}
 	for _, name := range names {
-		selected := state.SelectGroup(name)
+		selected := metadata.SelectMembers(state.Members, func(m *metadata.Member) bool { return name != "" && m.Group == name })
 		if member := state.FindMember(name); member != nil {
 			selected = api.NodeSet(0).With(member.ID)
 		}

@@ -120,3 +120,13 @@ func TestPlanRejectsInvalidNames(t *testing.T) {
 		require.ErrorContains(t, err, "expected one of a, b, c, ")
 	}
 }
+
+func TestPlanAcceptsAGroupOfReadReplicas(t *testing.T) {
+	state, err := metadata.NewState("test", []metadata.Member{
+		{Name: "a1", Group: "a"}, {Name: "dr1", Group: "dr", Role: metadata.RoleReadReplica},
+	}, nil, nil)
+	require.NoError(t, err)
+	nodes, err := selectNodes(state, []string{"dr"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"dr1"}, state.ListNodeNames(nodes))
+}
