@@ -19,8 +19,10 @@
 
 The round trip is the longest that the handshakes of the node's open links have measured, up to 1 s. `status` does not use the full 3 s, because operators repeat it while hosts are silent. Its check for replicas that have just exited keeps 500 ms: after a timeout it asks the leader again. The other timeouts span local work, or at least ten round trips of 230 ms, or are retried.
 
+A run of 26 commands with TLS, 220 ms and 1,020 tables and indexes then showed one more: after a restart, `index create` had not ended after 150 s. A new leader checks the indexes in turn, and for each it waited until its store had the end of the log, which keeps moving. It now waits only for the log up to the last change of the catalog, and the command takes 4 s. `index list` takes 3.1 to 3.6 s there, with its login.
+
 Probes over the open links were rejected: they need a new message, and two replicas may have no link.
 
 **Costs.** Beside a silent member, `status` takes 0.5 s longer, and the commands of the first row up to 2.5 s for each round of calls. A member whose host refuses the connection costs nothing.
 
-**Tests.** `distance_test.go` in `internal/node` and in `internal/node/admin`. No test covers the waits of a shutdown.
+**Tests.** `distance_test.go` in `internal/node` and in `internal/node/admin`, and `index_build_test.go` in `internal/engine/txn`. No test covers the waits of a shutdown.

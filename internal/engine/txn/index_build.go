@@ -48,8 +48,9 @@ type IndexBuilder struct {
 	scope     *commit.Scope
 	// sliceRowCount bounds the rows of a slice, and so of a batch.
 	sliceRowCount int
-	// catalog is the last one that selectBuild has seen.
-	catalog *catalog
+	// catalog is the last one that selectBuild has seen, when the log ended at catalogIndex.
+	catalog      *catalog
+	catalogIndex uint64
 	// isReady holds the indexes that this epoch has found complete.
 	isReady map[api.TableID]bool
 	// failureDetails holds the text that names the row of each failed build.
@@ -65,7 +66,8 @@ type IndexBuilder struct {
 // indexBuild is one attempt, from step 1 on.
 type indexBuild struct {
 	definition *index.Definition
-	// barrierIndex is the end of the log when the attempt began.
+	// barrierIndex is the end of the log at the last change of the catalog, or at the abort of the previous attempt. A later one
+	// would cost a new leader a round trip for each finished index.
 	barrierIndex uint64
 	// progress is nil before step 2 has ended. It includes the last batch, also one that does not store it.
 	progress  *index.Progress
@@ -116,7 +118,7 @@ func (b *IndexBuilder) Advance(now host.Time) (deadline host.Time) {
 	case now < b.resumeAt:
 		return b.resumeAt
 	case build.outcome.Error != nil:
-		b.startBuild(build.definition)
+		b.startBuild(build.definition, b.sequencer.appender.GetLastIndex())
 	case build.progress == nil:
 		b.loadProgress(build)
 	case build.failure != "" || build.progress.IsReady:
@@ -131,7 +133,7 @@ func (b *IndexBuilder) Advance(now host.Time) (deadline host.Time) {
 }
 
 // Close releases the memory of the current build, at the end of the epoch.
-func (b *IndexBuilder) Close() { b.startBuild(nil) }
+func (b *IndexBuilder) Close() { b.startBuild(nil, 0) }
 
 // canBuild reports whether the index whose table has id exists, and awaits no operator after a failure.
 func (c *catalog) canBuild(id api.TableID) bool {
@@ -141,11 +143,11 @@ func (c *catalog) canBuild(id api.TableID) bool {
 
 // selectBuild keeps the current build while canBuild holds. Fences begin with an epoch, so none interrupts a build.
 func (b *IndexBuilder) selectBuild() {
-	b.catalog = b.sequencer.catalog
+	b.catalog, b.catalogIndex = b.sequencer.catalog, b.sequencer.appender.GetLastIndex()
 	if b.current != nil && b.catalog.canBuild(b.current.definition.Table) {
 		return
 	}
-	b.startBuild(b.findUnfinished())
+	b.startBuild(b.findUnfinished(), b.catalogIndex)
 }
 
 func (b *IndexBuilder) findUnfinished() *index.Definition {
@@ -162,13 +164,13 @@ func (b *IndexBuilder) findUnfinished() *index.Definition {
 }
 
 // startBuild ends the current attempt. definition may be nil.
-func (b *IndexBuilder) startBuild(definition *index.Definition) {
+func (b *IndexBuilder) startBuild(definition *index.Definition, barrierIndex uint64) {
 	if b.current != nil {
 		b.current.dropSlices(0)
 		b.current = nil
 	}
 	if definition != nil {
-		b.current = &indexBuild{definition: definition, barrierIndex: b.sequencer.appender.GetLastIndex()}
+		b.current = &indexBuild{definition: definition, barrierIndex: barrierIndex}
 	}
 }
 
@@ -211,7 +213,7 @@ func (b *IndexBuilder) finishBuild(now host.Time, build *indexBuild) (deadline h
 		b.Propose(metadata.LeaderCommand{FinishIndex: &metadata.FinishIndex{ID: build.definition.Table}})
 	default:
 		b.isReady[build.definition.Table] = true
-		b.startBuild(b.findUnfinished())
+		b.startBuild(b.findUnfinished(), b.catalogIndex)
 		return now
 	}
 	b.resumeAt = now + commit.ProposalRetryInterval
