@@ -128,8 +128,9 @@ func checkConversion(t *testing.T, path string) {
 		n.waitForMetric("quorate_ready", 1)
 		n.user, n.password = "operator", "archived"
 	}
-	start() // The conversion begins only with a flush.
-	n.waitForMetric("quorate_store_unconverted_bytes", 2)
+	n.options.ScrubPause = time.Hour // The conversion begins only with a flush, and each pass of the scrubber has one.
+	start()
+	n.waitForMetric("quorate_store_unconverted_bytes", 1)
 	status, err := n.connectClient().GetUpgradeStatus(t.Context())
 	require.NoError(t, err)
 	require.Positive(t, status.Nodes[0].UnconvertedBytes)
