@@ -89,7 +89,7 @@ func (o *serialOrder) findOriginalState(lost api.Position, key tableKey, rank in
 	states := o.model[key][:o.model.countStates(key, rank)]
 	isNewer := func(state keyState) bool { return lost.Less(state.writer.getOriginalPosition()) }
 	if last := len(states) - 1; last > 0 && isExpiry(states[last].writer) && isNewer(states[last]) && !isNewer(states[last-1]) &&
-		!o.hasFollowedLostExpiry(lost, key) {
+		!o.hasFollowedLostExpiry(lost, key, api.Position{}) {
 		states = states[:last]
 	}
 	if len(states) == 0 || states[len(states)-1].row == (row{}) || o.hasExpiredInOriginalOrder(lost, key, states) {
@@ -109,15 +109,18 @@ func (o *serialOrder) hasExpiredInOriginalOrder(lost api.Position, key tableKey,
 	if !o.allowsAbsentRow || last.writer.resubmission == nil || last.expiresAfter == 0 || lost.Less(last.writer.resubmission.lost) {
 		return false
 	}
-	return o.hasFollowedLostExpiry(lost, key) || slices.ContainsFunc(states, func(state keyState) bool {
-		return isExpiry(state.writer) && last.writer.resubmission.lost.Less(state.writer.version) && state.writer.version.Less(lost)
+	original := last.writer.resubmission.lost
+	return o.hasFollowedLostExpiry(lost, key, original) || slices.ContainsFunc(states, func(state keyState) bool {
+		return isExpiry(state.writer) && original.Less(state.writer.version) && state.writer.version.Less(lost)
 	})
 }
 
-// hasFollowedLostExpiry reports whether the write at lost has found key absent, because of a delete that is lost too.
-func (o *serialOrder) hasFollowedLostExpiry(lost api.Position, key tableKey) (isAbsent bool) {
+// hasFollowedLostExpiry reports whether the write at lost has found key absent, because of a delete that follows
+// after and is lost too.
+func (o *serialOrder) hasFollowedLostExpiry(lost api.Position, key tableKey, after api.Position) (isAbsent bool) {
 	for _, write := range o.writeList {
-		if write.version.Epoch == lost.Epoch && write.version.Less(lost) && !write.isEffective() && o.writesRow(write, key) {
+		isBetween := after.Less(write.version) && write.version.Less(lost)
+		if write.version.Epoch == lost.Epoch && isBetween && !write.isEffective() && o.writesRow(write, key) {
 			isAbsent = isAbsent || o.findLoggedRow(write, key) == ""
 		}
 	}
