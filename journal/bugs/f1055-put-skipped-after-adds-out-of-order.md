@@ -13,8 +13,8 @@
 | **Store the version that was newer, and resolve it when the put is planned** | Chosen, from cluster version 6 on. A run knows the marks of all the writes before the put |
 
 That version is exact only if no `ADD` intervenes, so the guard of a newer counter is now `IFVERSION`. A counter that clients keep changing would never pass that.
-After two conflicts in one page, the run uses the earlier guard, which only excludes a put or delete, and stores no version. The counter then counts as newer than every lost put.
-That is too cautious only if concurrent runs, and no client, have caused both conflicts.
+After [two changes](f1200-busy-counters-stop-a-resubmission.md) between attempts in one page, the run uses the earlier guard, which only excludes a put or delete, and stores no version. The counter then counts as newer than every lost put.
+That is too cautious only if concurrent runs, and no client, have caused both changes.
 
 **Cost.** One more round trip for each newer counter, to wait for the leader's log. Up to two more attempts for each busy counter and page.
 

@@ -58,6 +58,22 @@ func TestPutReplacesNoAddThatIsConcurrentWithAResubmission(t *testing.T) {
 	}
 }
 
+// F1200: a conflict names only one counter, so an attempt for each would exceed maxAttemptCount.
+func TestWriteToManyBusyCountersIsResubmitted(t *testing.T) {
+	c := newModelCluster()
+	c.last = api.Position{Epoch: 2}
+	var additions []api.Operation
+	for key := range maxAttemptCount {
+		additions = append(additions, newOperation(api.OpAdd, key, 0))
+	}
+	c.reportWrite(afterIndex+1, "", true, additions...)
+	c.beforeResubmit = func() { require.NoError(t, c.commit(additions...)) }
+	c.beforeResubmit()
+	require.Equal(t, lostlist.ResultResubmitted, c.resubmitAll(t)[0].State)
+	require.Equal(t, maxCounterConflictCount+1, c.pipelineCount)
+	require.Equal(t, strconv.Itoa(c.pipelineCount+2), c.listValues()[0])
+}
+
 // The writes of several losses are listed in random order. A put is skipped exactly if a later write has been resubmitted.
 func TestPutIsSkippedOnlyForALaterLostWrite(t *testing.T) {
 	for seed := range uint64(100) {

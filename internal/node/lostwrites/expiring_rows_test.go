@@ -2,12 +2,15 @@ package lostwrites
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostlist"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
 )
 
 // expiringCluster reports ttlMillis for every row.
@@ -51,4 +54,23 @@ func TestAddThatFoundNoCounterIgnoresARestoredOne(t *testing.T) {
 			require.Equal(t, test.expectedValue, c.listValues()[0])
 		})
 	}
+}
+
+// Both ADDs have found a stored 0 with a TTL, in different losses. The expected sum is 2. The actual row is a new one, and so
+// has no TTL.
+func TestKnownBugF1201AddToAStoredZeroDeletesTheRestoredCounter(t *testing.T) {
+	c, _ := loseEpochs(rand.New(rand.NewPCG(0, 0)))
+	c.rows = map[string]modelRow{"t0": {value: []byte("0"), version: api.Position{Epoch: 1, Index: afterIndex}}}
+	for epoch := uint64(1); epoch <= 2; epoch++ {
+		id := fmt.Append(nil, epoch)
+		c.unusedIDs[api.HashRequestID(id)] = true
+		c.reportRecord(api.Position{Epoch: epoch, Index: afterIndex + 1}, "", &lostwrite.Record{
+			ID: api.HashRequestID(id), IDText: id, Fingerprint: 1, Results: []int64{1},
+			Operations: []api.Operation{newOperation(api.OpAdd, 0, 0)},
+		})
+		page, err := ResubmitWrites(t.Context(), expiringCluster{c, 1000}, lostlist.ResubmitQuery{Query: lostlist.Query{Epoch: epoch}})
+		require.NoError(t, err)
+		require.Equal(t, lostlist.ResultResubmitted, page.Results[0].State, page.Results[0].Reason)
+	}
+	require.Equal(t, "1", c.listValues()[0])
 }

@@ -128,7 +128,6 @@ func (r *resubmitter) runAttempt(tasks []*task) {
 	isInterrupted := false
 	for i, response := range r.cluster.Resubmit(r.ctx, requests) {
 		t := sent[i]
-		r.countCounterConflict(t.plan, response.Error)
 		if t.acceptResponse(&response); isInterrupted && t.isSkipped() {
 			t.err = errNeedsAttempt // Its conflict may be for lack of an earlier write.
 		}

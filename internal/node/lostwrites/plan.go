@@ -25,9 +25,6 @@ import (
 // restoredTTLSeconds is the shortest TTL.
 const restoredTTLSeconds = 1
 
-// maxCounterConflictCount failures of a newer counter's IFVERSION guard show that clients are adding to it.
-const maxCounterConflictCount = 2
-
 type writePlan struct {
 	operations []api.Operation
 	// guardedOffsets holds the operations whose condition is a guard.
@@ -35,8 +32,6 @@ type writePlan struct {
 	// restores holds the guarded puts of expired rows and deletes of expiring ones, until planWrite has moved them to the start
 	// of operations.
 	restores []api.Operation
-	// counterHashes holds the key hash of each newer counter with an IFVERSION guard, by its offset in the lost write.
-	counterHashes map[int]uint64
 	lostwrite.Resubmission
 }
 
@@ -52,7 +47,7 @@ type keyUse struct {
 }
 
 func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
-	plan := &writePlan{operations: slices.Clone(write.Operations), counterHashes: map[int]uint64{}}
+	plan := &writePlan{operations: slices.Clone(write.Operations)}
 	plan.LostIndex = write.position.Index
 	plan.Run = r.run
 	results := write.Results
@@ -249,7 +244,7 @@ func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost, versi
 	first := &plan.operations[use.firstOffset]
 	hash := hashKey(use.table, first.Key)
 	storesVersions := r.state.GetClusterVersion() >= api.ClusterVersion6
-	guardsVersion := storesVersions && r.counterConflictCounts[hash] < maxCounterConflictCount
+	guardsVersion := storesVersions && r.counters.recordVersion(hash, lost, version) < maxCounterConflictCount
 	if guardsVersion { // That guard does not have the leader verify this node's tombstone.
 		if err := r.awaitLeadersLog(); err != nil {
 			return err
@@ -272,7 +267,6 @@ func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost, versi
 			"so it may have a newer put", first.Key, first.Table)
 	case guardsVersion:
 		first.Condition, first.Version = api.IfVersion, version
-		plan.counterHashes[use.firstOffset] = hash
 	default:
 		first.Condition, first.Version = api.IfLastReplaced, replacedAt
 		newerVersion = api.Position{}
@@ -283,16 +277,6 @@ func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost, versi
 		plan.NewerVersions = append(plan.NewerVersions, newerVersion)
 	}
 	return nil
-}
-
-// countCounterConflict follows each response to a transaction of plan.
-func (r *resubmitter) countCounterConflict(plan *writePlan, reply *api.Error) {
-	if reply == nil || reply.Code != api.CodeConflict {
-		return
-	}
-	if hash, isGuarded := plan.counterHashes[reply.Conflict.Operation-1-len(plan.restores)]; isGuarded {
-		r.counterConflictCounts[hash]++
-	}
 }
 
 // hasLostCounter reports whether the ADDs start from the same value as in the lost write. An absent key counts as 0.

@@ -66,10 +66,9 @@ type resubmitter struct {
 	scope       []byte
 	resubmitted *resubmissions
 	earlier     earlierLosses
+	counters    counterTracker
 	// run is lostwrite.Resubmission.Run.
 	run uint64
-	// counterConflictCounts holds the failed guards of newer counters by key hash. No concurrent task changes it.
-	counterConflictCounts map[uint64]int
 }
 
 // ResubmitWrites repeats a page of lost writes in their original order. After an error it is safe to call again.
@@ -90,7 +89,7 @@ func ResubmitWithScheduler(
 		return page, err
 	}
 	r := &resubmitter{table: t, cluster: cluster, scheduler: scheduler, scope: []byte(cmp.Or(query.Scope, "majority"))}
-	r.run, r.counterConflictCounts = scheduler.DrawRandom(), map[uint64]int{}
+	r.run = scheduler.DrawRandom()
 	if r.resubmitted, err = t.readResubmissions(); err != nil {
 		return page, err
 	}
