@@ -13,6 +13,7 @@ The original order gives 11, which expires. The actual row is 10, and has no `TT
 |---|---|
 | Compare the lost write's position with that of the expiry | Not built. The restore replaces the tombstone, so every later mark of that key would have to carry the position |
 | Record whether the `ADD` has found a row | Not built. It is exact, but changes the leader's reply, the mirror's message and the list's format |
+| Skip the write if the earlier loss's `ADD` had also started from 0 | Not built yet. It needs no new format, but must read that loss's records, back to the last one that was not resubmitted |
 
 Resubmitting before the counter expires avoids it, except in its last second.
 
