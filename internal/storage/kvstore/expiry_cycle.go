@@ -14,7 +14,7 @@ import (
 // multiple of the live keys, at a constant cost for each write. See journal/bugs/f964-stale-expiry-keys-fill-the-disk.md.
 
 const (
-	// The cursor passes keptKeysPerWrite keys that stay for each write. Stale keys take no credit.
+	// The cursor passes keptKeysPerWrite keys that stay for each write. Stale keys take credit only if lacksCompactionSpace.
 	keptKeysPerWrite = 4
 	// A page's rows are read only if at least half of expirySampleCount random keys of it are stale.
 	expirySampleCount = 16
@@ -33,7 +33,15 @@ type expiryCycle struct {
 // advanceCycle adds to staleKeys. It sets hasBacklog if the limit of a round, and not the credit, has stopped it.
 func (r *sweepRound) advanceCycle() error {
 	cycle := &r.cycle
-	if !cycle.hasCompleted {
+	// A deletion marker is as large as its key, and frees it only in a compaction. While that does not fit, the markers of a
+	// backlog would fill the disk. See journal/bugs/f1190-expiry-sweep-fills-the-disk.md.
+	lacksSpace := false
+	r.store.tryUseBuffer(func(buffer *writeBuffer) {
+		if lacksSpace = buffer.fs.space.lacksCompactionSpace.Load(); lacksSpace {
+			sendRequest(buffer.fs.gauge.requests)
+		}
+	})
+	if !cycle.hasCompleted && !lacksSpace {
 		cycle.creditKeyCount = max(cycle.creditKeyCount, maxSweepKeyCount/2)
 	}
 	keptCount := 0
@@ -58,7 +66,9 @@ func (r *sweepRound) advanceCycle() error {
 				return err
 			}
 			keptCount += len(page) - staleCount
-			cycle.creditKeyCount -= len(page) - staleCount
+			if cycle.creditKeyCount -= len(page); !lacksSpace {
+				cycle.creditKeyCount += staleCount
+			}
 		}
 	}
 	*cycle = expiryCycle{hasCompleted: true}

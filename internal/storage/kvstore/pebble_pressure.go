@@ -72,6 +72,9 @@ func (p *pebbleDatabase) measurePressures(
 ) pressures {
 	usableBytes := p.fs.space.measureSpace(p.fs)
 	metrics := p.db.Metrics()
+	if uint64(metrics.Levels[0].AggregateSize()) <= p.fs.space.availableBytes.Load() {
+		p.fs.space.lacksCompactionSpace.Store(false)
+	}
 	result := computePressures(metrics, bufferedBytes, writeBufferBytes)
 	result.admission = computeAdmissionPressure(metrics, getExcessBytes(usableBytes), usableBytes, writeBufferBytes)
 	// Background work has no pauses left when admission begins to slow.

@@ -23,6 +23,10 @@ const (
 type spaceGauge struct {
 	directory string
 	isScarce  atomic.Bool
+	// availableBytes includes a node's reserve.
+	availableBytes atomic.Uint64
+	// lacksCompactionSpace is set when a compaction runs out of space, and cleared once the disk has room for a copy of L0.
+	lacksCompactionSpace atomic.Bool
 }
 
 // measureSpace returns the result of computeUsableBytes.
@@ -31,6 +35,7 @@ func (g *spaceGauge) measureSpace(fileSystem vfs.FS) (usableBytes uint64) {
 	if err != nil {
 		usage.AvailBytes = unknownAvailableBytes // A write reports a failed disk.
 	}
+	g.availableBytes.Store(usage.AvailBytes)
 	g.isScarce.Store(usage.AvailBytes < computeScarceBytes(usage))
 	return computeUsableBytes(usage)
 }
