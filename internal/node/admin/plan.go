@@ -48,7 +48,9 @@ func selectNodes(state *metadata.State, names []string) (nodes api.NodeSet, err 
 			selected = api.NodeSet(0).With(member.ID)
 		}
 		if selected == 0 {
-			known := convertAll(state.GetTopology().Groups, func(group scope.Group) string { return group.Name })
+			groups := convertAll(state.Members, func(member metadata.Member) string { return member.Group })
+			slices.Sort(groups)
+			known := slices.DeleteFunc(slices.Compact(groups), func(group string) bool { return group == "" })
 			known = append(known, convertAll(state.Members, func(member metadata.Member) string { return member.Name })...)
 			return 0, fmt.Errorf("unknown node or group %.64q: expected one of %s", name, strings.Join(known, ", "))
 		}

@@ -129,4 +129,6 @@ func TestPlanAcceptsAGroupOfReadReplicas(t *testing.T) {
 	nodes, err := selectNodes(state, []string{"dr"})
 	require.NoError(t, err)
 	require.Equal(t, []string{"dr1"}, state.ListNodeNames(nodes))
+	_, err = selectNodes(state, []string{"rd"})
+	require.ErrorContains(t, err, "expected one of a, dr, a1, dr1")
 }
