@@ -33,3 +33,5 @@ So both count as a copy: the owner must lie on the file system that now has its 
 A start that names the log with `--log-dir` is the operator's statement that this is the node, and adopts the log unless the original is in sight.
 
 The cost: `recover --in-place` on a survivor's disk at another mount point first copies the log to that disk.
+
+A snapshot at the original's own mount point still passes for the owner ([F1220](bugs/f1220-snapshot-at-the-original-mount-point.md)).

@@ -9,6 +9,8 @@
 **Fix.** The leader sends a read replica no frame above the traced index. Any other source is a second data node with that frame, or has it from one.
 Asking the leader for each page of every read replica would cost the round trip that a distant one exists to avoid.
 
+A restarted leader withholds nothing until it leads again, and need not: it sends only after its disk check, which makes its peers record the new run. On real processes it fed the read replica such a write, and an image from before that write then failed the check.
+
 **Cost.** While one of two data nodes serves alone, read replicas are about 200 ms further behind.
 
 **Test.** `TestReadReplicaGetsNoFrameThatCanVanishUnnoticed` in `internal/verify/sim`.

@@ -136,3 +136,14 @@ func TestDataDirectoryAtAnotherMountPointAdoptsItsLog(t *testing.T) {
 	require.True(t, hasSeparateLog(t, d) && d.ownsLog())
 	requireSegment(t, GetLogPath(path))
 }
+
+// F1220: the snapshot has the recorded path and inode. The original, which is mounted elsewhere, should keep its log.
+func TestKnownBugSnapshotAtTheOriginalMountPointTakesItsLog(t *testing.T) {
+	path := createLog(t, t.TempDir())
+	snapshotPath := copyDirectory(t, path)
+	recordOwner(t, snapshotPath, snapshotPath)
+	require.NoError(t, lockForTest(t, snapshotPath, "").RelocateLog())
+	requireSegment(t, GetLogPath(snapshotPath))
+	_, err := Lock(path)
+	require.ErrorIs(t, err, ErrUnpaired)
+}
