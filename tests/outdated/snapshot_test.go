@@ -50,6 +50,9 @@ func TestLaggingReplicaRenewsNoExpiredSnapshot(t *testing.T) {
 		_, err := f.database.SwitchLeader(t.Context(), f.otherReplica.Name)
 		return err == nil
 	})
+	// A replica that has not applied the new epoch may yet apply a renewal of the old one, and so answers REFUSED.
+	_, err = f.database.Commit(t.Context(), everywhereVisible, client.Put("bookings", "other", nil))
+	require.NoError(t, err)
 	f.injectFault("stall-log", f.leader.Name, f.otherReplica.Name)
 	f.waitUntil("the snapshot expires", func() bool {
 		_, err := f.database.Get(t.Context(), "bookings", "k", client.ReadOptions{At: snapshot.ID})
