@@ -54,8 +54,7 @@ func TestIsolatedNodeEndsEveryAccessWithinItsTimeout(t *testing.T) {
 	const accessTimeout = 2 * time.Second
 	for _, fault := range isolatingFaults {
 		t.Run(fault, func(t *testing.T) {
-			// The commands' timeouts add up to 30 s. After a quarter of request_id_retention, a node closes its connections.
-			f := startFixture(t, devcluster.Options{Settings: []string{"access_timeout=" + accessTimeout.String(), "request_id_retention=10m"}})
+			f := startFixture(t, devcluster.Options{Settings: []string{"access_timeout=" + accessTimeout.String()}})
 			set := f.prepareCommands(adminRights)
 			f.injectFault(fault, f.replica.Name)
 			f.dropSubject()
@@ -72,7 +71,12 @@ func TestIsolatedNodeEndsEveryAccessWithinItsTimeout(t *testing.T) {
 				assert.Empty(t, connection.runLine(name), name)
 			}
 			f.injectFault("heal")
-			f.waitUntil("the node serves again", func() bool { return connection.runLine("ADMIN table.list") == "" })
+			// The commands' timeouts add up to about 30 s, and a node closes its connections after such a gap in contact.
+			root := f.newClient("root", f.replica)
+			f.waitUntil("the node serves again", func() bool {
+				_, err := root.ListTables(t.Context())
+				return err == nil
+			})
 			require.Equal(t, expected, f.describeCluster())
 		})
 	}
