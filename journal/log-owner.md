@@ -26,12 +26,10 @@ Two cases are refused. One is a copy at another path that is given the original'
 
 `recover` without `--in-place` appends nothing, so it reads the log where it is.
 
-## Another mount point
+## Snapshots
 
 A snapshot has the owner's inodes. If the original is not mounted, or has moved, nothing tells the snapshot from the original at another mount point ([F1153](bugs/f1153-snapshot-deletes-original-log.md)).
-So both count as a copy: the owner must lie on the file system that now has its recorded path, or the nearest ancestor of that path. Both device numbers are read at once, so a new mount does not matter.
-A start that names the log with `--log-dir` is the operator's statement that this is the node, and adopts the log unless the original is in sight.
+The first fix required the owner to lie on the file system that has its recorded path. A snapshot at the original's own mount point passed that too ([F1220](bugs/f1220-snapshot-at-the-original-mount-point.md)).
 
-The cost: `recover --in-place` on a survivor's disk at another mount point first copies the log to that disk.
-
-A snapshot at the original's own mount point still passes for the owner ([F1220](bugs/f1220-snapshot-at-the-original-mount-point.md)).
+So the record no longer grants anything. A start that names the log's directory with `--log-dir` is the operator's statement that this is the node, and adopts the log unless the record shows a copy.
+Every other process copies the log and leaves the old one, whoever it seems to be. The record only refuses an evident copy, and decides whether the node remembers the old log, to warn about it and to accept it in that directory later.

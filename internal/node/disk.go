@@ -91,6 +91,10 @@ func (w sampleWriter) writeFreeSpace(n *node) {
 
 // relocateLog moves the log into or out of Options.LogDirectory.
 func (n *node) relocateLog() error {
+	for _, path := range n.directory.ListFormerLogs() {
+		n.logger.Warn("keeping a log that a move has copied; delete it unless this data directory is a snapshot of another",
+			"path", path)
+	}
 	if n.directory.IsLogMisplaced() {
 		n.logger.Info("moving the log", "destination", cmp.Or(n.options.LogDirectory, n.directory.Path))
 	}

@@ -81,11 +81,13 @@ func TestLogMovesWithoutARepair(t *testing.T) {
 		moved.requireRows(10*step + 10)
 		moved.waitUntilAllConfirm()
 		require.Negative(t, moved.getMetric(repairs))
-		for _, candidate := range directories[:2] {
+		for offset, candidate := range directories[:2] {
 			segments, err := filepath.Glob(filepath.Join(candidate, "*", "*.log"))
 			require.NoError(t, err)
-			require.Equal(t, candidate == directory, len(segments) > 0)
+			require.Equal(t, offset <= step, len(segments) > 0, "a former log stays")
 		}
+		target, _ := os.Readlink(datadir.GetLogPath(moved.options.DataDirectory)) // Without a log directory it is no link.
+		require.Equal(t, filepath.Clean(directory), filepath.Dir(target))
 	}
 }
 

@@ -242,8 +242,9 @@ func TestSurvivorWithoutALogAfterItsCheckpointKeepsNoStore(t *testing.T) {
 func TestRehearsalOnCopiesLeavesTheSeparateLogsOfTheSurvivors(t *testing.T) {
 	t.Parallel()
 	longer, shorter := writeSurvivorsOfTwoLengths(t)
-	for _, path := range []string{longer, shorter} {
-		directory, err := datadir.LockWithLog(path, t.TempDir())
+	logDirectories := map[string]string{longer: t.TempDir(), shorter: t.TempDir()}
+	for path, logDirectory := range logDirectories {
+		directory, err := datadir.LockWithLog(path, logDirectory)
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(directory.RelocateLog(), directory.Close()))
 	}
@@ -256,10 +257,14 @@ func TestRehearsalOnCopiesLeavesTheSeparateLogsOfTheSurvivors(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, api.Position{Epoch: 1, Index: 2}, recovery.Position)
 	require.NoError(t, joinCluster(t, shorter, *recovery.Join))
-	for _, path := range []string{longer, shorter} {
-		isSeparate, err := (&datadir.Directory{Path: path}).HasSeparateLog()
+	for path, logDirectory := range logDirectories {
+		directory, err := datadir.LockWithLog(path, logDirectory)
 		require.NoError(t, err)
-		require.True(t, isSeparate, "an owner keeps its log in its log directory")
+		require.NoError(t, directory.RelocateLog())
+		isSeparate, err := directory.HasSeparateLog()
+		require.NoError(t, errors.Join(err, directory.Close()))
+		require.True(t, isSeparate, "an owner continues with its log directory")
+		require.Len(t, directory.ListFormerLogs(), 1, "the recovery has changed a copy")
 	}
 }
 

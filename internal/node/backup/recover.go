@@ -50,7 +50,7 @@ func OpenRecoveryWith(paths []string, options kvstore.Options) (*Recovery, error
 }
 
 // OpenInPlace is OpenRecovery for JoinCluster, and for ConvertInPlace, which needs the options of Target.Store. A directory
-// whose link leads to another's log gets a copy of that log.
+// with a separate log gets a copy of it, since that log may be another's.
 func OpenInPlace(paths []string, options kvstore.Options) (*Recovery, error) {
 	return openRecovery(paths, survivor{storeOptions: options, changesLog: true})
 }

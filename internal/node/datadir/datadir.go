@@ -2,6 +2,7 @@
 //
 //	current/control   the control plane's records (filedisk)
 //	current/log       the data log and the orphan logs (wal), or a link to them in a log directory
+//	current/former-*  links to the separate logs that a move has copied
 //	current/store     the applied state (store)
 //	current/origin    the cluster, node and incarnations that the log and the store come from
 //	current/clock     the wall time at which the machine booted

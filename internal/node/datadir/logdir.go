@@ -218,6 +218,10 @@ func (d *Directory) claimLogDirectory() error {
 	}
 	logs, err := listLogs(d.logDirectory)
 	for _, path := range logs {
+		if d.isFormerLog(path) {
+			err = errors.Join(err, renameDurably(path, getFormerLogPath(d.logDirectory, path)))
+			continue
+		}
 		// Only an interrupted Rejected.MoveAll leaves an empty one.
 		if isSameFile(path, GetLogPath(d.Path)) || os.Remove(path) == nil {
 			continue

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -77,7 +78,12 @@ func listMoveSteps(d *Directory) []func() error {
 		func() error { return nameCopy(next) },
 		func() error { return os.Rename(link, old) },
 		func() error { return os.Rename(next, link) },
-		func() error { return os.Remove(filepath.Join(old, segmentName)) },
+		func() error {
+			if target, err := findLogTarget(old); target != "" || err != nil {
+				return errors.Join(err, d.releaseOldLog(old))
+			}
+			return os.Remove(filepath.Join(old, segmentName))
+		},
 	}
 }
 
@@ -91,7 +97,7 @@ func TestInterruptedMoveKeepsTheLog(t *testing.T) {
 				}
 			}
 			path := createLog(t, directories[0])
-			d := lockForTest(t, path, directories[1])
+			d := lockWithoutMove(t, path, directories[1])
 			for _, step := range listMoveSteps(d)[:stepCount] {
 				require.NoError(t, step())
 			}
@@ -102,10 +108,13 @@ func TestInterruptedMoveKeepsTheLog(t *testing.T) {
 			require.NoError(t, d.RelocateLog())
 			requireSegment(t, GetLogPath(path))
 			require.Equal(t, isSeparate[1], hasSeparateLog(t, d))
-			require.Equal(t, []string{"log", originName}, listNames(t, d.getCurrentPath("")))
+			expectedNames := []string{"log", originName}
 			if isSeparate[0] {
-				require.Empty(t, listNames(t, directories[0]))
+				require.Len(t, listNames(t, directories[0]), 1)
+				requireSegment(t, d.ListFormerLogs()[0])
+				expectedNames = append([]string{formerLogPrefix + listNames(t, directories[0])[0]}, expectedNames...)
 			}
+			require.Equal(t, expectedNames, listNames(t, d.getCurrentPath("")))
 			if isSeparate[1] {
 				require.Len(t, listNames(t, directories[1]), 1)
 			}
@@ -113,9 +122,16 @@ func TestInterruptedMoveKeepsTheLog(t *testing.T) {
 	}
 }
 
+// lockWithoutMove is the first step of LockWithLog.
+func lockWithoutMove(t *testing.T, path, logDirectory string) *Directory {
+	d := &Directory{Path: path}
+	require.NoError(t, d.lockDirectories(logDirectory))
+	return d
+}
+
 func TestCopyOfAnAbandonedMoveIsDeleted(t *testing.T) {
 	source, destination := t.TempDir(), t.TempDir()
-	d := lockForTest(t, createLog(t, source), destination)
+	d := lockWithoutMove(t, createLog(t, source), destination)
 	// The process crashes before the link commits the move.
 	require.NoError(t, d.commitCopy())
 	require.NoError(t, os.Remove(d.getCurrentPath(nextLogName)))

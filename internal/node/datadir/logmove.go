@@ -11,8 +11,8 @@ import (
 
 // A move copies the log to a name that ends in ".tmp", which the next move deletes. It is committed once
 // current/log.next exists, as the copy itself or as a link to the copy's final name. Whoever locks the directory then
-// finishes it: current/log becomes log.old, log.next becomes log, and log.old is deleted with a target
-// that this directory owns.
+// finishes it: current/log becomes log.old, log.next becomes log, and log.old is deleted. If that is a link, its
+// target stays as a former log.
 const (
 	nextLogName     = "log.next"
 	oldLogName      = "log.old"
@@ -163,7 +163,7 @@ func (d *Directory) finishMove() error {
 	if err := d.CheckLogIsMounted(); err != nil {
 		return err
 	}
-	return errors.Join(removeWithTarget(d.Path, old), syncDirectory(filepath.Dir(old)))
+	return errors.Join(d.releaseOldLog(old), syncDirectory(filepath.Dir(old)))
 }
 
 // nameCopy gives the copy the name to which next leads, if that is a link.
@@ -179,39 +179,4 @@ func nameCopy(next string) error {
 	}
 	return fmt.Errorf("%w: the log was being moved to %s, which does not exist; mount its disk there; "+
 		"only if that disk is lost, delete the link %s", ErrUnpaired, target, next)
-}
-
-// removeWithTarget deletes path, which lies in the data directory at root. If that is a link to a directory that this
-// package has named and that root owns, it deletes that first.
-func removeWithTarget(root, path string) error {
-	target, err := findLogTarget(path)
-	if err != nil {
-		return err
-	}
-	if name := filepath.Base(target); isLogName(name) || isRejectedName(name) {
-		if isLogOwner(root, path) {
-			err = removeOwnedFiles(target)
-		}
-		if os.Remove(target) == nil { // It fails for a directory that has files.
-			err = errors.Join(err, syncDirectory(filepath.Dir(target)))
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return os.RemoveAll(path)
-}
-
-// removeOwnedFiles empties target. The owner's record goes last, so that an interrupted call can be repeated.
-func removeOwnedFiles(target string) error {
-	entries, err := os.ReadDir(target)
-	for _, entry := range entries {
-		if entry.Name() != logOwnerName {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(target, entry.Name())))
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return os.Remove(filepath.Join(target, logOwnerName))
 }

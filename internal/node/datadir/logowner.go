@@ -12,9 +12,12 @@ import (
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
-// A copy of a data directory has the original's links, and the same contents in every file. So each directory that a link
-// leads to records its owner by inode, which a rename keeps, and a copy does not, and by path. Any other data
-// directory copies the log before it writes, and deletes only its own link. See journal/log-owner.md.
+// A copy of a data directory has the original's links, and the same contents in every file. A snapshot of its file system
+// can even have its path and inodes. So a link gives no right to change its target: only a start that is given that log
+// directory has one. Any other process copies the log before it writes, and deletes only its own link.
+//
+// Each target also records its owner by inode, which a rename keeps, and a copy does not, and by path. That stops a copy
+// which is given the original's log directory. See journal/log-owner.md.
 
 // logOwnerName has the prefix originName, so that no release copies the file when it moves a log.
 const logOwnerName = originName + "-owner"
@@ -75,25 +78,6 @@ func (o logOwner) isOtherDirectory(root, link string) bool {
 	})
 }
 
-// isOnSameFileSystem reports whether root lies on the file system that now has o.Path, or its nearest ancestor.
-func (o logOwner) isOnSameFileSystem(root string) bool {
-	path := o.Path
-	for !isPresent(path) && path != filepath.Dir(path) {
-		path = filepath.Dir(path)
-	}
-	recorded, recordedErr := os.Stat(path)
-	own, ownErr := os.Stat(root)
-	return recordedErr == nil && ownErr == nil && recorded.Sys().(*syscall.Stat_t).Dev == own.Sys().(*syscall.Stat_t).Dev
-}
-
-// isLogOwner reports whether the data directory at root may change the target of link, which lies in it. At another
-// mount point the owner cannot be told from its snapshot, so neither may until it has adopted the log.
-func isLogOwner(root, link string) bool {
-	recorded := readLogOwner(link)
-	own, _ := describeOwner(root, link)
-	return mayAdoptLog(root, link) && (recorded.LogInode != own.LogInode || recorded.isOnSameFileSystem(root))
-}
-
 // mayAdoptLog reports whether nothing shows the data directory at root to be a copy of the owner of link's target.
 func mayAdoptLog(root, link string) bool {
 	recorded := readLogOwner(link)
@@ -101,9 +85,6 @@ func mayAdoptLog(root, link string) bool {
 	return err == nil && recorded.Path != "" && !recorded.isOtherDirectory(root, link) &&
 		(recorded.CurrentInode == own.CurrentInode || recorded.LogInode != own.LogInode)
 }
-
-// ownsLog is for a separate log.
-func (d *Directory) ownsLog() bool { return isLogOwner(d.Path, GetLogPath(d.Path)) }
 
 // adoptLog makes d the owner of a separate log that is where LockWithLog was told, and of the set-aside logs beside it.
 func (d *Directory) adoptLog() error {
@@ -131,22 +112,30 @@ func (d *Directory) adoptLog() error {
 	return errors.Join(err, listErr)
 }
 
-// DetachLog replaces the link to a log that d does not own with a copy, and releases that log.
+// DetachLog replaces the link to a separate log with a copy, and releases that log unchanged.
 func (d *Directory) DetachLog() error {
-	target, err := findLogTarget(GetLogPath(d.Path))
-	if target == "" || d.ownsLog() {
+	link := GetLogPath(d.Path)
+	target, err := findLogTarget(link)
+	if target == "" {
 		return err
 	}
-	// The copy has no Origin of its own, which would reveal this later.
-	if origin, err := d.ReadOrigin(); err != nil {
+	origin, err := d.ReadOrigin()
+	if err != nil {
 		return err
-	} else if origin.HasOtherLog {
+	}
+	if origin.HasOtherLog && !mayAdoptLog(d.Path, link) {
 		return fmt.Errorf("%w: %s does not own the log %s, and one of them is from before a repair; point the link %s at "+
-			"a copy of the log that was taken with it", ErrUnpaired, d.Path, target, GetLogPath(d.Path))
+			"a copy of the log that was taken with it", ErrUnpaired, d.Path, target, link)
+	}
+	// The copy has no Origin of its own, so the data directory's takes what only the log's shows.
+	if origin.ClusterID != "" {
+		if err := writeOrigin(getOriginPath(d.Path), origin); err != nil {
+			return err
+		}
 	}
 	defer d.removeAbandonedCopy()
 	if err := d.commitCopy(); err != nil {
-		return fmt.Errorf("copy the log %s, which %s does not own: %w", target, d.Path, err)
+		return fmt.Errorf("copy the log %s of %s: %w", target, d.Path, err)
 	}
 	return errors.Join(d.finishMove(), d.unlockLogDirectory(getLockedPath(target)))
 }

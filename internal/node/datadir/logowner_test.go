@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,6 +19,14 @@ func renameDirectory(t *testing.T, path string) string {
 	newPath := filepath.Join(t.TempDir(), "renamed")
 	require.NoError(t, os.Rename(path, newPath))
 	return newPath
+}
+
+func requireOwnership(t *testing.T, d *Directory) {
+	t.Helper()
+	require.True(t, hasSeparateLog(t, d))
+	expected, err := describeOwner(d.Path, GetLogPath(d.Path))
+	require.NoError(t, err)
+	require.Equal(t, expected, readLogOwner(GetLogPath(d.Path)))
 }
 
 func TestCopyOfADataDirectoryLeavesTheOriginalLogUnchanged(t *testing.T) {
@@ -54,7 +63,7 @@ func TestCopyIsRefusedTheLogDirectoryOfTheOriginalWithAdviceThatWorks(t *testing
 	require.Regexp(t, "only if it replaces .*, delete .*"+logOwnerName, err.Error())
 
 	require.NoError(t, os.Remove(filepath.Join(GetLogPath(copyPath), logOwnerName)))
-	require.True(t, lockForTest(t, copyPath, logDirectory).ownsLog())
+	requireOwnership(t, lockForTest(t, copyPath, logDirectory))
 }
 
 func TestRenamedOrReplacedDataDirectoryKeepsItsLog(t *testing.T) {
@@ -65,7 +74,7 @@ func TestRenamedOrReplacedDataDirectoryKeepsItsLog(t *testing.T) {
 
 	require.NoError(t, os.CopyFS(path, os.DirFS(renameDirectory(t, path))))
 	d = lockForTest(t, path, logDirectory)
-	require.True(t, hasSeparateLog(t, d) && d.ownsLog())
+	requireOwnership(t, d)
 }
 
 func TestCopyLeavesTheSetAsideLogOfTheOriginal(t *testing.T) {
@@ -111,7 +120,7 @@ func TestOriginalIsFoundAfterARenameInItsParent(t *testing.T) {
 	require.NoError(t, os.Rename(path, path+".old"))
 	owner := readLogOwner(GetLogPath(snapshotPath))
 	require.True(t, owner.isOtherDirectory(snapshotPath, GetLogPath(snapshotPath)))
-	require.True(t, isLogOwner(path+".old", GetLogPath(path+".old")), "a copy in the same parent has another inode")
+	require.True(t, mayAdoptLog(path+".old", GetLogPath(path+".old")), "a copy in the same parent has another inode")
 }
 
 // absentOwnerPath lies on another file system than any temporary directory.
@@ -133,17 +142,85 @@ func TestDataDirectoryAtAnotherMountPointAdoptsItsLog(t *testing.T) {
 	path := createLog(t, logDirectory)
 	recordOwner(t, path, absentOwnerPath)
 	d := lockForTest(t, path, logDirectory)
-	require.True(t, hasSeparateLog(t, d) && d.ownsLog())
+	requireOwnership(t, d)
 	requireSegment(t, GetLogPath(path))
 }
 
-// F1220: the snapshot has the recorded path and inode. The original, which is mounted elsewhere, should keep its log.
-func TestKnownBugSnapshotAtTheOriginalMountPointTakesItsLog(t *testing.T) {
-	path := createLog(t, t.TempDir())
-	snapshotPath := copyDirectory(t, path)
-	recordOwner(t, snapshotPath, snapshotPath)
-	require.NoError(t, lockForTest(t, snapshotPath, "").RelocateLog())
-	requireSegment(t, GetLogPath(snapshotPath))
-	_, err := Lock(path)
-	require.ErrorIs(t, err, ErrUnpaired)
+// F1220: the snapshot has the recorded path and inode, and the original is not mounted.
+func TestSnapshotAtTheOriginalMountPointLeavesItsLogUnchanged(t *testing.T) {
+	for name, openSnapshot := range map[string]func(t *testing.T, path string) *Directory{
+		"no log directory":    func(t *testing.T, path string) *Directory { return lockForTest(t, path, "") },
+		"other log directory": func(t *testing.T, path string) *Directory { return lockForTest(t, path, t.TempDir()) },
+		"recovery in place": func(t *testing.T, path string) *Directory {
+			d, err := Lock(path)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(d.DetachLog(), d.Close()))
+			return d
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			logDirectory := t.TempDir()
+			original := lockForTest(t, createLog(t, logDirectory), logDirectory)
+			segmentPath := filepath.Join(GetLogPath(original.Path), segmentName)
+			rejected := original.PrepareRejected(Reason{})
+			require.NoError(t, errors.Join(rejected.Move(segmentPath), os.WriteFile(segmentPath, []byte("frames"), 0o600)))
+			require.NoError(t, original.Close())
+			// Only the directory at the recorded path has the recorded inode, so that is the snapshot.
+			unmountedPath := copyDirectory(t, original.Path)
+
+			snapshot := openSnapshot(t, original.Path)
+			requireSegment(t, GetLogPath(snapshot.Path))
+			require.NoError(t, errors.Join(os.Truncate(segmentPath, 0), snapshot.WriteOrigin(Origin{ClusterID: "rehearsal"})))
+			setAside, err := snapshot.ListRejected()
+			require.NoError(t, errors.Join(err, setAside[0].Remove()))
+
+			require.NoError(t, errors.Join(os.RemoveAll(original.Path), os.Rename(unmountedPath, original.Path)))
+			origin, err := lockForTest(t, original.Path, logDirectory).ReadOrigin()
+			require.NoError(t, err)
+			require.Equal(t, "id", origin.ClusterID)
+			requireSegment(t, GetLogPath(original.Path))
+			requireSegment(t, rejected.GetLogPath())
+		})
+	}
+}
+
+func TestReturnToALogDirectoryKeepsTheFormerLogUnderAnotherName(t *testing.T) {
+	logDirectory := t.TempDir()
+	path := createLog(t, logDirectory)
+	name := listNames(t, logDirectory)[0]
+	d := lockForTest(t, path, "")
+	require.Equal(t, []string{filepath.Join(logDirectory, name)}, d.ListFormerLogs())
+	require.NoError(t, errors.Join(os.WriteFile(filepath.Join(GetLogPath(path), "later.log"), nil, 0o600), d.Close()))
+	_, err := LockWithLog(copyDirectory(t, path), logDirectory)
+	require.ErrorIs(t, err, ErrUnpaired, "a copy may not rename it")
+
+	d = lockForTest(t, path, logDirectory)
+	require.NoError(t, d.RelocateLog())
+	requireOwnership(t, d)
+	require.FileExists(t, filepath.Join(GetLogPath(path), "later.log"))
+	formerPath := filepath.Join(logDirectory, formerLogPrefix+name)
+	require.Equal(t, []string{formerPath}, d.ListFormerLogs())
+	requireSegment(t, formerPath)
+	require.NoError(t, os.RemoveAll(formerPath))
+	require.Empty(t, d.ListFormerLogs())
+}
+
+func TestMoveKeepsWhatOnlyTheOriginOfTheLogShows(t *testing.T) {
+	for _, hasOtherLog := range []bool{false, true} {
+		path := createLog(t, t.TempDir())
+		if hasOtherLog {
+			require.NoError(t, writeOrigin(getLogOriginPath(path), Origin{ClusterID: "id", Name: "a1", Generation: 7}))
+		} else {
+			require.NoError(t, os.Remove(getOriginPath(path)))
+		}
+		d := lockForTest(t, path, "")
+		origin, err := d.ReadOrigin()
+		require.NoError(t, err)
+		require.Equal(t, Origin{Version: originVersion, ClusterID: "id", Name: "a1", HasOtherLog: hasOtherLog}, origin)
+
+		require.NoError(t, d.WriteOrigin(origin))
+		origin, err = d.ReadOrigin()
+		require.NoError(t, err)
+		require.False(t, origin.HasOtherLog, "a repair ends the mismatch")
+	}
 }

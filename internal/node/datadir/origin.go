@@ -30,8 +30,8 @@ type Origin struct {
 	// Generation changes whenever a repair finds that the log is not whole. A log directory has a copy of the Origin,
 	// so an image of one disk from before that repair cannot vouch for the other.
 	Generation uint64 `json:",omitempty"`
-	// HasOtherLog says that the two copies differ in their Generation.
-	HasOtherLog bool `json:"-"`
+	// HasOtherLog says that the two copies differ in their Generation. Only DetachLog stores it, since it drops one copy.
+	HasOtherLog bool `json:",omitempty"`
 }
 
 func getOriginPath(root string) string { return filepath.Join(root, currentName, originName) }
@@ -59,7 +59,7 @@ func (d *Directory) ReadOrigin() (Origin, error) {
 		return Origin{}, fmt.Errorf("%w: %s belongs to node %q of cluster %s, but its log to node %q of cluster %s",
 			ErrUnpaired, d.Path, origin.Name, origin.ClusterID, logOrigin.Name, logOrigin.ClusterID)
 	}
-	origin.HasOtherLog = origin.Generation != logOrigin.Generation
+	origin.HasOtherLog = origin.HasOtherLog || origin.Generation != logOrigin.Generation
 	return origin, nil
 }
 
@@ -119,6 +119,7 @@ func (d *Directory) WriteOrigin(origin Origin) error {
 	if err != nil {
 		return err
 	}
+	origin.HasOtherLog = false
 	if isSeparate {
 		logOrigin := origin
 		logOrigin.Lineage = repair.Lineage{}

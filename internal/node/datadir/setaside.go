@@ -37,11 +37,13 @@ type Rejected struct {
 	Path   string
 	Reason Reason
 	root   string
+	// logDirectory is that of the Directory.
+	logDirectory string
 }
 
 // PrepareRejected returns a directory that is created when it receives its first file.
 func (d *Directory) PrepareRejected(reason Reason) *Rejected {
-	return &Rejected{Reason: reason, root: d.Path}
+	return &Rejected{Reason: reason, root: d.Path, logDirectory: d.logDirectory}
 }
 
 // Move durably moves a file or directory out of "current". It does nothing if path does not exist.
@@ -110,12 +112,41 @@ func (r *Rejected) moveLog() error {
 	return os.Remove(target)
 }
 
-// Remove deletes the directory, with its part on the log's disk.
+// Remove deletes the directory, with its part on the log's disk if this process uses that log directory.
 func (r *Rejected) Remove() error {
-	if err := removeWithTarget(r.root, filepath.Join(r.Path, logName)); err != nil {
+	target, err := findLogTarget(r.GetLogPath())
+	if err == nil && isRejectedName(filepath.Base(target)) && r.usesLogDirectory(filepath.Dir(target)) {
+		if mayAdoptLog(r.root, r.GetLogPath()) {
+			err = removeOwnedFiles(target)
+		}
+		if os.Remove(target) == nil { // It fails for a directory that has files.
+			err = errors.Join(err, syncDirectory(filepath.Dir(target)))
+		}
+	}
+	if err != nil {
 		return err
 	}
 	return os.RemoveAll(r.Path)
+}
+
+// usesLogDirectory reports whether LockWithLog was given path, or has kept an operator's own link that leads into it.
+func (r *Rejected) usesLogDirectory(path string) bool {
+	target, _ := findLogTarget(GetLogPath(r.root))
+	return isSameFile(path, r.logDirectory) || (target != "" && isSameFile(path, filepath.Dir(target)))
+}
+
+// removeOwnedFiles empties target. The owner's record goes last, so that an interrupted call can be repeated.
+func removeOwnedFiles(target string) error {
+	entries, err := os.ReadDir(target)
+	for _, entry := range entries {
+		if entry.Name() != logOwnerName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(target, entry.Name())))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(target, logOwnerName))
 }
 
 // MoveAll moves the control records, the log, the store and their origin.
@@ -179,7 +210,7 @@ func (d *Directory) ListRejected() (directories []Rejected, err error) {
 	for _, entry := range entries {
 		if isRejectedName(entry.Name()) {
 			path := filepath.Join(d.Path, entry.Name())
-			directories = append(directories, Rejected{Path: path, Reason: readReason(path), root: d.Path})
+			directories = append(directories, Rejected{Path: path, Reason: readReason(path), root: d.Path, logDirectory: d.logDirectory})
 		}
 	}
 	return directories, err
