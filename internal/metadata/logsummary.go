@@ -8,6 +8,9 @@ type LogSummary struct {
 	End api.Position
 	// LastWriteIndexes holds an index above which each table has no write.
 	LastWriteIndexes map[api.TableID]uint64 `json:",omitempty"`
+	// BeforeCopies is nil unless a restore or a recovery has ended the log with copies of writes, which the log of the new
+	// cluster's first node has. It describes the log before those.
+	BeforeCopies *LogSummary `json:",omitempty"`
 }
 
 // GetLastWriteIndex returns an index above which table has no write, up to End. A nil table stands for all.

@@ -79,6 +79,9 @@ func TestArchiveDecidesSuspendedWrites(t *testing.T) {
 		require.Equal(t, "committed", restored.getOutcomeState("in-archive"))
 		require.Regexp(t, "^ABORTED", restored.runCommand("AWAIT", aborted).GetText())
 		require.Len(t, restored.requireSuccess("LOSSES").Elements, 1)
+		if point.Position != nil { // F1210.
+			require.ElementsMatch(t, []string{"first", "k"}, restored.listChangedKeys(position.String(), "TABLE", "bookings"))
+		}
 	}
 
 	increment := filepath.Join(filepath.Dir(directory), "increment")

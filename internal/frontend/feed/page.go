@@ -75,10 +75,11 @@ func (r *pageReader) readThrough(ctx context.Context, applied api.Position) erro
 		}
 		return newHistoryError(next)
 	}
-	inherited := state.InheritedLog
-	if next := r.page.Next.Index; next < inherited.End.Index && inherited.End.Index <= applied.Index &&
-		next >= inherited.GetLastWriteIndex(tables.findTableID(r.request.Table)) {
-		r.skipTo(inherited.End)
+	for inherited := &state.InheritedLog; inherited != nil; inherited = inherited.BeforeCopies {
+		if next := r.page.Next.Index; next < inherited.End.Index && inherited.End.Index <= applied.Index &&
+			next >= inherited.GetLastWriteIndex(tables.findTableID(r.request.Table)) {
+			r.skipTo(inherited.End)
+		}
 	}
 	lastWriteIndex := uint64(math.MaxUint64)
 	if r.namesAllTables(state) {

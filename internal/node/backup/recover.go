@@ -235,9 +235,13 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 		manifest := checkpoint.GetManifest()
 		err := installCheckpoint(ctx, data, manifest, io.NewSectionReader(checkpoint, 0, manifest.GetSize()), target.Progress)
 		if err == nil {
-			err = r.fillStore(ctx, data, old)
+			err = r.applyLog(ctx, data, old)
 		}
 		applied := summarizeLog(r.holder.log, r.holder.store, old, r.holder.store.GetApplied(), math.MaxInt)
+		r.logBeforeCopies = applied.Extend(old, data.GetApplied(), data.GetLastWriteIndex)
+		if err == nil {
+			err = r.applyCopies(ctx, data, old)
+		}
 		r.log = applied.Extend(old, data.GetApplied(), data.GetLastWriteIndex)
 		return errors.Join(err, r.deriveState(old, target))
 	})
@@ -246,10 +250,15 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 
 // fillStore brings data, which has the contents of the holder's store, to the state with which the new cluster begins.
 func (r *Recovery) fillStore(ctx context.Context, data *kvstore.Store, old *metadata.State) error {
-	err := r.applyLog(ctx, data, old)
-	if err == nil {
-		err = r.commitIntents(ctx, data, old.History)
+	if err := r.applyLog(ctx, data, old); err != nil {
+		return err
 	}
+	return r.applyCopies(ctx, data, old)
+}
+
+// applyCopies commits the suspended writes, and those behind the fences.
+func (r *Recovery) applyCopies(ctx context.Context, data *kvstore.Store, old *metadata.State) error {
+	err := r.commitIntents(ctx, data, old.History)
 	for i := 0; err == nil && i < len(old.Fences); i++ {
 		err = r.mergeOrphans(ctx, data, &old.Fences[i], r.orphans[i])
 	}
@@ -316,7 +325,7 @@ func (r *Recovery) applyCopy(data *kvstore.Store, logged *logentry.Entry) error 
 			return err
 		}
 	}
-	return data.Apply(frames, nil)
+	return errors.Join(data.Apply(frames, nil), r.copies.appendCopy(r.Position, frames[0]))
 }
 
 // encodeNextCopy counts logged as merged, and returns its frame.

@@ -61,6 +61,7 @@ func (r *replay) commitResumed(ctx context.Context, result *Result, spans []meta
 	if len(isUndecided) == 0 {
 		return nil
 	}
+	result.logBeforeCopies = r.manifest.Log.Extend(result.State, position, r.data.GetLastWriteIndex)
 	result.mergeEpoch = metadata.DrawRestoredEpoch(result.State.Epoch)
 	for segment, err := range r.archive.ScanSegments(ctx, result.State.ClusterID, position.Index) {
 		if errors.Is(err, archive.ErrGap) || errors.Is(err, archive.ErrDamaged) {
@@ -97,6 +98,9 @@ func (r *replay) applyResumed(segment *archive.Segment, isUndecided map[uint64]b
 			options := kvstore.ReplayOptions{Tables: r.tables}
 			options.Superseded = map[uint64][]uint32{copied.FirstIndex: segment.Superseded[index]}
 			if err := r.data.Replay([]logentry.Frame{copied}, nil, options); err != nil {
+				return err
+			}
+			if err := result.copies.appendCopy(result.Position, copied); err != nil {
 				return err
 			}
 		}

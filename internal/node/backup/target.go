@@ -77,6 +77,10 @@ type Result struct {
 	Replay *ReplaySummary
 	// log describes what the new cluster's store has applied.
 	log metadata.LogSummary
+	// logBeforeCopies describes the log up to Position, if appendedCount is positive.
+	logBeforeCopies metadata.LogSummary
+	// copies is nil unless a new node is created.
+	copies *copyLog
 	// archive is the replayed one, or nil.
 	archive *archive.Archive
 	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
@@ -160,6 +164,9 @@ func (r *Result) deriveState(old *metadata.State, target *Target) (err error) {
 		return err
 	}
 	r.State.ExaminedEpoch, r.State.InheritedLog = r.mergeEpoch, r.log
+	if r.copies != nil && r.appendedCount > 0 {
+		r.State.InheritedLog.BeforeCopies = new(r.logBeforeCopies)
+	}
 	return nil
 }
 
@@ -176,7 +183,8 @@ func (t *Target) createNode(ctx context.Context, result *Result, fill func(*kvst
 		if err != nil {
 			return err
 		}
-		if err = fill(data); err == nil {
+		result.copies = &copyLog{path: datadir.GetLogPath(t.Directory)}
+		if err = errors.Join(fill(data), result.copies.Close()); err == nil {
 			err = errors.Join(data.Flush(), result.countRows(ctx, data, t.Progress.beginStep("Checking", unknownSize)))
 		}
 		if err = errors.Join(err, data.Close()); err != nil {
