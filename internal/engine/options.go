@@ -50,8 +50,8 @@ type Options struct {
 func DefaultOptions() Options {
 	return Options{
 		Replication: replication.Options{
-			TailBytes: 16 << 20, WindowBytes: 8 << 20, RetainBytes: 4 << 30, ApplyInterval: 2 * time.Millisecond,
-			MinRelayedRate: 256 << 10,
+			TailBytes: 16 << 20, WindowBytes: 8 << 20, RetainBytes: 4 << 30, MaxRetainBytes: 256 << 30,
+			ApplyInterval: 2 * time.Millisecond, MinRelayedRate: 256 << 10,
 		},
 		Compression:          logentry.CompressionNone,
 		BatchInterval:        500 * time.Microsecond,

@@ -31,7 +31,7 @@ func (l archivedLog) Trim(maxIndex uint64, retainBytes int64) (api.Position, err
 	if base, err := l.Log.Trim(progress.AfterIndex, retainBytes); err != nil {
 		return base, err
 	}
-	return l.Log.Trim(maxIndex, l.maxRetainBytes)
+	return l.Log.Trim(maxIndex, max(retainBytes, l.maxRetainBytes))
 }
 
 // catalogCheckInterval is the period at which catalogs expire, and at which a save is repeated on a full or failing disk.

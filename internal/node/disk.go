@@ -71,7 +71,10 @@ func (d *dataPlane) checkFreeSpace() {
 			n.logger.Warn("released snapshots to free disk space", "snapshot_count", count)
 		}
 	}
-	d.engineLoop.Post(func() { d.engine.SetDiskSpace(isFull, usableBytes) })
+	d.engineLoop.Post(func() {
+		d.engine.SetDiskSpace(isFull, usableBytes)
+		d.engine.SetSpareLogBytes(logSpace.getSpareBytes())
+	})
 	if isFull == wasFull {
 		return
 	}

@@ -88,7 +88,7 @@ func createFencedImage(t *testing.T) *fencedImage {
 	for _, n := range nodes {
 		n.options.Control.Lease = fencedLease
 		n.options.Control.TrustClocks = true // Otherwise a leader without a majority accepts no write.
-		n.options.Engine.Replication.RetainBytes = 300 << 10
+		n.options.Engine.Replication.RetainBytes, n.options.Engine.Replication.MaxRetainBytes = 300<<10, 300<<10
 		n.options.Store.FlushInterval = 200 * time.Millisecond
 	}
 	leader, _ := findRoles(startCluster(nodes))

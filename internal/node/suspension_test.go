@@ -266,7 +266,7 @@ func TestRebuiltOrRepairedReplicaKeepsSuspendedWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			nodes := configureNodes(t, "a1", "b1", "c1", "d1", "e1")
 			for _, n := range nodes {
-				n.options.Engine.Replication.RetainBytes = 300 << 10
+				n.options.Engine.Replication.RetainBytes, n.options.Engine.Replication.MaxRetainBytes = 300<<10, 300<<10
 				n.options.Store.FlushInterval = 200 * time.Millisecond
 			}
 			c := startSuspendingCluster(nodes)

@@ -55,7 +55,7 @@ type Log interface {
 	// Reset removes every frame and sets Base. Orphan logs stay.
 	Reset(base api.Position) error
 	// Trim releases old frames that end at or below maxIndex while more than retainBytes remain.
-	// It returns the new Base.
+	// It may leave some of them to later calls. It returns the new Base.
 	Trim(maxIndex uint64, retainBytes int64) (api.Position, error)
 	// ReadOrphans returns frames of epoch's orphan log, starting with the first that ends at or after
 	// index, until their size reaches maxBytes.

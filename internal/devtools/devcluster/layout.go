@@ -24,8 +24,10 @@ const (
 	controlName   = "control.json"
 )
 
-// defaultSettings fit ten nodes on one machine.
-var defaultSettings = []string{"block_cache=256MiB", "log_retention=1GiB"}
+// These defaults fit ten nodes on one machine.
+const defaultLogRetention, defaultMaxLogRetention config.ByteSize = 1 << 30, 16 << 30
+
+var defaultSettings = []string{"block_cache=256MiB"}
 
 // Manifest is the contents of cluster.json.
 type Manifest struct {
@@ -152,7 +154,13 @@ func listNames(nodes []config.Node, areReadReplicas bool) (names []string) {
 
 func (o *Options) buildConfig(nodes []config.Node) (*config.Config, error) {
 	result := &config.Config{Nodes: nodes, Tuning: config.NewDefaultTuning()}
-	return result, cmp.Or(result.Tuning.ApplySettings(slices.Concat(defaultSettings, o.Settings)), result.Validate())
+	tuning := &result.Tuning
+	err := tuning.ApplySettings(slices.Concat(defaultSettings, o.Settings))
+	if tuning.LogRetention == nil {
+		tuning.MaxLogRetention = cmp.Or(tuning.MaxLogRetention, new(defaultMaxLogRetention))
+		tuning.LogRetention = new(min(defaultLogRetention, *tuning.MaxLogRetention))
+	}
+	return result, cmp.Or(err, result.Validate())
 }
 
 // saveConfig refuses to replace a file that it did not write.

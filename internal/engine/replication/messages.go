@@ -120,6 +120,8 @@ type Directive struct {
 	FreshIndex uint64
 	// RejoinIndex is the end of the leader's log when it first heard the replica's process.
 	RejoinIndex uint64
+	// MemberIndexes is set once per trimInterval. It needs api.ClusterVersion6.
+	MemberIndexes []MemberIndex
 }
 
 // AgeQuery asks any data node how stale a state is that has been applied up to an index.
@@ -197,8 +199,9 @@ func (c *Confirm) encode(epoch uint64, session Session) []byte {
 }
 
 func (d *Directive) encode(epoch uint64, session Session) []byte {
-	return encodeMessage(tagDirective, epoch, session, encodeFlags(d.AwaitsPeer, d.ShouldDrain, d.NeedsCheckpoint),
+	buffer := encodeMessage(tagDirective, epoch, session, encodeFlags(d.AwaitsPeer, d.ShouldDrain, d.NeedsCheckpoint),
 		uint64(d.Source), uint64(d.FreshAt), d.FreshIndex, d.RejoinIndex)
+	return appendMemberIndexes(buffer, d.MemberIndexes)
 }
 
 // DecodeMessage decodes a payload of host.ChannelReplication. Frames alias payload.
@@ -240,7 +243,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 	case tagDirective:
 		message.Directive = &Directive{
 			Source: readNode(reader), FreshAt: host.Time(reader.Uint()),
-			FreshIndex: reader.Uint(), RejoinIndex: reader.Uint(),
+			FreshIndex: reader.Uint(), RejoinIndex: reader.Uint(), MemberIndexes: readMemberIndexes(reader),
 		}
 		decodeFlags(flags, &message.Directive.AwaitsPeer, &message.Directive.ShouldDrain, &message.Directive.NeedsCheckpoint)
 	case tagCommitNotice:

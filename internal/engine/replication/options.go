@@ -17,6 +17,8 @@ type Options struct {
 	WindowBytes int
 	// RetainBytes of log stay on disk for catch-up and the change feed.
 	RetainBytes int64
+	// MaxRetainBytes of log may stay while a member lacks the oldest of them.
+	MaxRetainBytes int64
 	// ApplyInterval is the minimum time between the starts of two applies, so that each is a larger group.
 	ApplyInterval time.Duration
 	FanOut        FanOut

@@ -44,6 +44,8 @@ type replica struct {
 	// feedDelay is the latest delay from Source through the replica to the leader; 0 before the first Echo of session.
 	feedDelay  time.Duration
 	directedAt host.Time
+	// memberIndexesDueAt is the time from which a Directive has MemberIndexes again.
+	memberIndexesDueAt host.Time
 	// advancedAt is when Durable last changed.
 	advancedAt host.Time
 	// rejoinIndex is the end of the leader's log when it first heard this process. No earlier
@@ -179,7 +181,7 @@ func (p *Progress) sendDirective(now host.Time, node api.NodeID, freshIndex uint
 	if p.measureApplyLag(r) > maxHealthyApplyLag {
 		p.Applying = p.Applying.With(node)
 	}
-	directive := Directive{RejoinIndex: r.rejoinIndex}
+	directive := Directive{RejoinIndex: r.rejoinIndex, MemberIndexes: p.listMemberIndexes(now, r)}
 	p.chooseSource(now, node, &directive)
 	if freshIndex != 0 {
 		directive.FreshAt, directive.FreshIndex = r.clock.promised.sentAt, freshIndex

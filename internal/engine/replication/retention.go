@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -22,7 +23,9 @@ type TrimLimits struct {
 	// CheckpointIndex is where the oldest checkpoint in transfer ends. Later frames stay, whatever their
 	// size, so that a rebuild converges under load.
 	CheckpointIndex uint64
-	// DiskFull overrides both limits and Options.RetainBytes.
+	// Members keep the frames that they lack, within Options.MaxRetainBytes and Log.SpareBytes.
+	Members api.NodeSet
+	// DiskFull overrides all limits and Options.RetainBytes.
 	DiskFull bool
 }
 
@@ -33,7 +36,11 @@ func (l *Log) IsTrimDue(now host.Time) bool { return now >= l.trimAt && !l.trimm
 func (l *Log) Trim(now host.Time, limits TrimLimits) {
 	l.trimAt = now + trimInterval
 	l.trimming = true
-	appliedIndex := l.Applied.Index
+	appliedIndex, members := l.Applied.Index, l.selectServable(limits.Members)
+	memberIndex := l.findLowestMemberIndex(members)
+	// Beyond RetainBytes, the log takes at most as much as it leaves of the spare space. That needs no coordination
+	// between the nodes that share a disk, and the log shrinks as soon as anything else grows.
+	maxRetainBytes := l.options.RetainBytes + min(l.options.MaxRetainBytes-l.options.RetainBytes, l.SpareBytes)
 	var flushedIndex uint64
 	var base api.Position
 	trim := func() (err error) {
@@ -44,6 +51,12 @@ func (l *Log) Trim(now host.Time, limits TrimLimits) {
 			if limits.CatchUpIndex < maxIndex {
 				retainBytes *= catchUpRetentionFactor
 			}
+		}
+		if !limits.DiskFull && memberIndex < maxIndex && maxRetainBytes > retainBytes {
+			if _, err := l.disk.Trim(memberIndex, retainBytes); err != nil {
+				return err
+			}
+			retainBytes = maxRetainBytes
 		}
 		base, err = l.disk.Trim(maxIndex, retainBytes)
 		return err
@@ -56,6 +69,12 @@ func (l *Log) Trim(now host.Time, limits TrimLimits) {
 			l.trimming = false
 			if base.Index > l.Base.Index {
 				l.Base = base
+			}
+			if released := members &^ l.selectServable(members); released != 0 && l.options.MaxRetainBytes > l.options.RetainBytes {
+				l.host.CountEvent("member_log_released")
+				l.host.Logger().Warn("trimmed entries that a member may lack, because the log has reached max_log_retention "+
+					"or its share of the disk", "nodes", slices.Collect(released.All()), "max_bytes", maxRetainBytes,
+					"disk_full", limits.DiskFull)
 			}
 		})
 	})

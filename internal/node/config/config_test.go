@@ -97,7 +97,7 @@ func TestSettingsOverrideTuning(t *testing.T) {
 		"relay=true", "log_retention=10MB", "batch_interval=2ms", "compression=ZSTD", "monitor_policy=timeout",
 	}))
 	expected.Replication.SeparatesGroups = true
-	expected.Replication.RetainBytes = 10_000_000
+	expected.Replication.RetainBytes, expected.Replication.MaxRetainBytes = 10_000_000, 10_000_000
 	expected.BatchInterval = 2 * time.Millisecond
 	expected.Compression = logentry.CompressionZstd
 	expected.Monitor.Policy = monitor.PolicyTimeoutOnly
@@ -109,6 +109,25 @@ func TestSettingsOverrideTuning(t *testing.T) {
 		"expected one of auto, direct, rotate, stripe")
 	require.ErrorContains(t, tuning.ApplySettings([]string{"relay"}), "expected KEY=VALUE")
 	require.ErrorContains(t, tuning.ApplySettings([]string{"relay=yes"}), `invalid setting "relay=yes"`)
+}
+
+func TestLogRetentionThatIsSetAloneIsAlsoTheMaximum(t *testing.T) {
+	for settings, expected := range map[string][2]int64{
+		"":                            {4 << 30, 256 << 30},
+		"log_retention = 0":           {0, 0},
+		"log_retention = '4GiB'":      {4 << 30, 4 << 30},
+		"log_retention = '1TiB'":      {1 << 40, 1 << 40},
+		"max_log_retention = '1GiB'":  {1 << 30, 1 << 30},
+		"max_log_retention = '64GiB'": {4 << 30, 64 << 30},
+		"log_retention = '1GiB'\nmax_log_retention = '2GiB'": {1 << 30, 2 << 30},
+	} {
+		parsed, err := config.Parse([]byte(oneNode + "[tuning]\n" + settings))
+		require.NoError(t, err)
+		options := parsed.Tuning.GetEngineOptions().Replication
+		require.Equal(t, expected, [2]int64{options.RetainBytes, options.MaxRetainBytes}, settings)
+	}
+	_, err := config.Parse([]byte(oneNode + "[tuning]\nlog_retention = '2GiB'\nmax_log_retention = '1GiB'"))
+	require.ErrorContains(t, err, "max_log_retention is 1GiB, expected 2GiB to")
 }
 
 func FuzzParse(f *testing.F) {

@@ -30,7 +30,8 @@ type Tuning struct {
 	RowCache           OptionalSize       `toml:"row_cache,omitempty"`
 	WriteBuffer        OptionalSize       `toml:"write_buffer,omitempty"`
 	GCHeadroom         ByteSize           `toml:"gc_headroom"`
-	LogRetention       ByteSize           `toml:"log_retention"`
+	LogRetention       *ByteSize          `toml:"log_retention,omitempty"`
+	MaxLogRetention    *ByteSize          `toml:"max_log_retention,omitempty"`
 	Archive            string             `toml:"archive,omitempty"`
 	ArchiveIdentity    string             `toml:"archive_identity,omitempty"`
 	RequestIDRetention Duration           `toml:"request_id_retention"`
@@ -61,9 +62,8 @@ var compressionNames = []string{"none", "s2", "zstd"}
 func NewDefaultTuning() Tuning {
 	options := engine.DefaultOptions()
 	return Tuning{
-		GCHeadroom: 256 << 20, LogRetention: ByteSize(options.Replication.RetainBytes),
-		MaxUnreplicated: ByteSize(options.MaxUnreplicatedBytes),
-		BatchInterval:   Duration{options.BatchInterval}, Compression: compressionNames[options.Compression],
+		GCHeadroom: 256 << 20, MaxUnreplicated: ByteSize(options.MaxUnreplicatedBytes),
+		BatchInterval: Duration{options.BatchInterval}, Compression: compressionNames[options.Compression],
 		Lease: Duration{control.Options{}.WithDefaults().Lease}, RequestIDRetention: Duration{api.RequestIDRetention},
 		AutoHandover: true,
 	}
@@ -92,13 +92,15 @@ func (t *Tuning) validateRanges() error {
 		return err
 	}
 	const unlimited = 1 << 50
+	logRetention, maxLogRetention := t.getLogRetention()
 	return cmp.Or(
 		checkRange("memory", cmp.Or(t.Memory, memory.MinBytes), memory.MinBytes, unlimited),
 		checkRange("block_cache", cmp.Or(t.BlockCache, 1<<20), 1<<20, 1<<40),
 		checkRange("row_cache", cmp.Or(t.RowCache, 1<<20), 1<<20, 1<<40),
 		checkRange("write_buffer", cmp.Or(t.WriteBuffer, 1<<20), 1<<20, 1<<30),
 		checkRange("gc_headroom", t.GCHeadroom, 0, 8<<30),
-		checkRange("log_retention", t.LogRetention, 0, unlimited),
+		checkRange("log_retention", logRetention, 0, unlimited),
+		checkRange("max_log_retention", maxLogRetention, logRetention, unlimited),
 		checkRange("request_id_retention", t.RequestIDRetention.Duration, time.Second, 6*time.Hour),
 		checkRange("request_id_memory", *cmp.Or(t.RequestIDMemory, new(ByteSize)), 0, 64<<30),
 		checkRange("access_timeout", cmp.Or(t.AccessTimeout.Duration, time.Second), time.Second, 365*24*time.Hour),
@@ -110,6 +112,14 @@ func (t *Tuning) validateRanges() error {
 		checkRange("lease", t.Lease.Duration, 200*time.Millisecond, time.Minute),
 		checkRange("min_lease", cmp.Or(t.MinLease, t.Lease).Duration, 150*time.Millisecond, t.Lease.Duration),
 	)
+}
+
+// getLogRetention returns log_retention and max_log_retention. A log_retention that is set alone is both, because an
+// operator may have chosen it to bound the disk space, or the life of deleted rows.
+func (t *Tuning) getLogRetention() (minimum, maximum ByteSize) {
+	defaults := engine.DefaultOptions().Replication
+	maximum = *cmp.Or(t.MaxLogRetention, t.LogRetention, new(ByteSize(defaults.MaxRetainBytes)))
+	return *cmp.Or(t.LogRetention, new(min(ByteSize(defaults.RetainBytes), maximum))), maximum
 }
 
 func checkRange[T cmp.Ordered](key string, value, minimum, maximum T) error {
@@ -177,7 +187,8 @@ func (t *Tuning) GetEngineOptions() engine.Options {
 	options.ReservableBytes = int(budget.ScaleSize(int64(options.ReservableBytes)))
 	options.MaxMirrorCopyBytes = int(budget.ScaleSize(int64(options.MaxMirrorCopyBytes)))
 	options.SpillBytes = options.MaxOverlayBytes / 8
-	options.Replication.RetainBytes = int64(t.LogRetention)
+	logRetention, maxLogRetention := t.getLogRetention()
+	options.Replication.RetainBytes, options.Replication.MaxRetainBytes = int64(logRetention), int64(maxLogRetention)
 	options.Replication.FanOut = t.FanOut
 	options.Replication.SeparatesGroups = t.Relay
 	if t.Relay && t.FanOut == replication.FanOutAuto {

@@ -83,6 +83,13 @@ func (a *allocator) releaseSegments(segments ...*segment) {
 	}
 }
 
+// estimateBacklogBytes returns the size of the released files that are neither recycled nor deleted yet.
+func (a *allocator) estimateBacklogBytes() int64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return sumFileBytes(a.released) + a.remover.pendingCount.Load()*a.options.SegmentBytes
+}
+
 func (a *allocator) run() {
 	defer close(a.done)
 	if a.options.AllocateAfter != nil {

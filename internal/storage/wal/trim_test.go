@@ -110,3 +110,27 @@ func TestNoNumberOfRestartsOrTruncationsShortensTheRetainedLog(t *testing.T) {
 	require.Len(t, inspection.Runs, 1)
 	require.False(t, inspection.IsEndLost)
 }
+
+// The files only claim their sizes. The allocator does not run, so every released file stays in its backlog.
+func TestTrimOfALongLogBoundsTheBacklogOfDeletions(t *testing.T) {
+	const segmentBytes, segmentCount = 64 << 20, 100
+	log := newLog("/log", Options{FS: vfs.NewMem()})
+	log.allocator = new(allocator)
+	for index := range uint64(segmentCount) {
+		next := &segment{fileBytes: segmentBytes}
+		next.base.Index, next.last.Index = index, index+1
+		log.segments = append(log.segments, next)
+	}
+	requireBase := func(expectedIndex uint64) {
+		t.Helper()
+		base, err := log.Trim(math.MaxUint64, 0)
+		require.NoError(t, err)
+		require.Equal(t, expectedIndex, base.Index)
+	}
+	requireBase(8)
+	requireBase(8)
+	log.allocator.released = nil
+	requireBase(16)
+	log.untrimmedBytes = 20 * segmentBytes
+	requireBase(36)
+}

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,7 +58,9 @@ func newCatchUpScenario(t *testing.T, members topology, replica string, keyCount
 			return
 		}
 		writeCount++
-		s.startCall("a1", newWrite("majority", newPut("bookings", fmt.Sprint(writeCount%keyCount), value)))
+		if index := slices.IndexFunc(s.nodes, (*node).hasGateway); index >= 0 {
+			s.startCall(s.nodes[index].name, newWrite("majority", newPut("bookings", fmt.Sprint(writeCount%keyCount), value)))
+		}
 		s.schedule(writeInterval, writeNext)
 	}
 	writeNext()

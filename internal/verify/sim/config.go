@@ -101,6 +101,8 @@ type clusterConfig struct {
 	hasIndexes bool
 	// resubmits adds the losses and the operator of faults_resubmission.go.
 	resubmits bool
+	// spareLogBytes is the argument of engine.Engine.SetSpareLogBytes on every node.
+	spareLogBytes int64
 }
 
 func (c *clusterConfig) listMembers() []metadata.Member {
@@ -139,6 +141,9 @@ func drawClusterConfig(random randomSource) clusterConfig {
 	// The low bits of linkDelay are random, and a further draw would change what each recorded seed does.
 	config.requestIDMemoryBytes = requestIDBudgets[int(config.linkDelay)%len(requestIDBudgets)]
 	config.hasRouters = config.linkDelay%5 == 0
+	if config.linkDelay%13 < 3 {
+		config.spareLogBytes = 1024 << (4 * (config.linkDelay % 13))
+	}
 	config.engine.ParallelReads = config.linkDelay%11 < 2
 	if config.linkDelay%7 == 0 {
 		config.gateway.MaxRetainedBytes = 1024

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -24,24 +23,6 @@ func TestKnownBugF405StartOfAFloodOfRefusalsFailsOtherWrites(t *testing.T) {
 			}
 			failedCount := len(slices.DeleteFunc(majorityWrites, (*call).hasSucceeded))
 			require.Equal(t, writesPerInterval > 0, failedCount > 0, failedCount)
-		})
-	}
-}
-
-// The peers retain 9 s of log. Correct: their disks have room, so a3 catches up from the log after either absence.
-func TestKnownBugF962LogIsNotKeptForAnAbsentMember(t *testing.T) {
-	for absence, expectedRebuildCount := range map[time.Duration]int{6 * time.Second: 0, 13 * time.Second: 1} {
-		t.Run(absence.String(), func(t *testing.T) {
-			s := newCatchUpScenario(t, threeNodes, "a3", 10)
-			for _, n := range s.nodes {
-				p := n.process
-				p.engineHost.Post(func() { p.engine.SetDiskSpace(false, math.MaxInt64) })
-			}
-			s.killNodes("a3")
-			s.runFor(absence)
-			s.startNodes("a3")
-			require.Less(t, s.measureCatchUp(10*time.Second), 10*time.Second)
-			require.Equal(t, expectedRebuildCount, s.eventCounts["rebuild_finished"])
 		})
 	}
 }

@@ -115,6 +115,9 @@ func (p *process) openDataPlane() (err error) {
 		Link: observedLink{p.machines.Control, p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
 		Options: p.simulation.config.engine, Telemetry: p.telemetry, GetNonLogBytes: func() int64 { return p.nonLogBytes },
 	})
+	if err == nil {
+		p.engine.SetSpareLogBytes(p.simulation.config.spareLogBytes)
+	}
 	p.machines.ConnectViews(p.gatewayHost, p.setEngineView, p.gateway.SetView)
 	p.admission.Gateway = p.gateway
 	p.admission.host = p.gatewayHost
