@@ -15,8 +15,13 @@ its table's index to the restored position, whether it is named or not. For a cu
 | Put the log since the oldest cursor into the backup | It would hold deleted rows, which no later backup may |
 | Derive the indexes from the rows' versions | A delete leaves no row |
 
-**What remains.** A store does not know of the writes before its node's start, so a backup reads up to 64 MiB of the log before that, in windows that double. A caught-up consumer whose saved cursor is older than those
-needs the old archive, and so does any if 0.5.0 took the backup. Storing the indexes in the store would end the first case, but changes its format.
+A store does not know of the writes before its node's start, so a backup searches the log before that, in windows that double. At first it read at most 64 MiB, and a caught-up consumer with an older cursor had to reload.
+The command now requests further steps of 64 MiB while it copies the rows, and the node keeps the result for the next backup. Storing the indexes in the store was rejected, because it adds writes to every apply.
+On real processes a cursor 160 MB of log before the node's start now continues; before, it got `ERR`.
+
+**Cost.** If a table is idle, the first backup after a node's start reads that node's whole log, in part twice.
+
+**What remains.** A backup of 0.5.0 has no indexes. Nor can a backup vouch for a cursor that its node could not have served.
 A consumer that is behind and has no archive must reload, because its changes are gone.
 
 **Tests.** `TestOnlyAConsumerThatHasEveryChangeContinuesInANewCluster` and `TestRestoredClusterServesChangesFromTheArchiveOfTheOldOne` in `internal/node`, and `TestLogSummaryNeverPrecedesAWriteAndIsExactWithTheWholeLog` in `internal/node/backup`.

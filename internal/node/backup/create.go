@@ -272,6 +272,7 @@ func (d *download) fetchDescription(ctx context.Context, request BeginRequest) (
 func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {
 	rangeParts := make([][]partName, m.RangeCount)
 	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.finishLogSearch(groupContext, &m.LogSearch) })
 	for keyRange := range rangeParts {
 		group.Go(func() (err error) {
 			rangeParts[keyRange], err = d.copyRange(groupContext, keyRange)

@@ -1,15 +1,17 @@
 package backup
 
 import (
-	"math"
+	"context"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
@@ -17,7 +19,8 @@ import (
 func TestLogSummaryNeverPrecedesAWriteAndIsExactWithTheWholeLog(t *testing.T) {
 	t.Parallel()
 	const frameCount = 40
-	state := &metadata.State{Tables: []metadata.Table{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}
+	state := &metadata.State{Tables: []metadata.Table{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}, History: metadata.History{{Epoch: 1, FirstIndex: 1}}}
+	stepCount := 0
 	for seed := range uint64(10) {
 		random, directory := rand.New(rand.NewPCG(seed, 1)), t.TempDir()
 		log, err := wal.Open(t.TempDir(), wal.Options{})
@@ -45,11 +48,28 @@ func TestLogSummaryNeverPrecedesAWriteAndIsExactWithTheWholeLog(t *testing.T) {
 				require.NoError(t, err)
 			}
 		}
-		require.Equal(t, expected, summarizeLog(log, data, state, data.GetApplied(), math.MaxInt).LastWriteIndexes, seed)
-		for table, index := range summarizeLog(log, data, state, data.GetApplied(), 200).LastWriteIndexes {
+		require.Equal(t, expected, summarizeLog(log, data, state, data.GetApplied()).LastWriteIndexes, seed)
+
+		// F915: each step of a backup reads only a few frames.
+		source := NewSource(data, nil)
+		source.Archive, source.searchStepBytes = &archive.Source{Log: log}, 200
+		begun, err := source.OpenSnapshot(BeginRequest{FormatVersion: formatVersion}, func() (*metadata.State, error) { return state, nil })
+		require.NoError(t, err)
+		for table, index := range begun.Log.LastWriteIndexes {
 			require.GreaterOrEqual(t, index, expected[table], seed)
 		}
+		d := &download{snapshotID: begun.Checkpoint.ID, limiter: rate.NewLimiter(rate.Inf, kvstore.ExportPageBytes)}
+		d.runAdmin = func(_ context.Context, _ string, request any) ([]byte, error) {
+			stepCount++
+			return source.ReadChunk(request.(ChunkRequest))
+		}
+		search := begun.LogSearch
+		require.NoError(t, d.finishLogSearch(t.Context(), &search))
+		require.Equal(t, expected, search.Log.LastWriteIndexes, seed)
+		require.Equal(t, search, source.beginLogSearch(state, data.GetApplied()), "the next backup needs no further step")
+		require.NoError(t, source.CloseSnapshot(d.snapshotID))
 		require.NoError(t, log.Close())
 		require.NoError(t, data.Close())
 	}
+	require.Positive(t, stepCount)
 }

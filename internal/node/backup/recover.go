@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -237,7 +236,7 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 		if err == nil {
 			err = r.applyLog(ctx, data, old)
 		}
-		applied := summarizeLog(r.holder.log, r.holder.store, old, r.holder.store.GetApplied(), math.MaxInt)
+		applied := summarizeLog(r.holder.log, r.holder.store, old, r.holder.store.GetApplied())
 		r.logBeforeCopies = applied.Extend(old, data.GetApplied(), data.GetLastWriteIndex)
 		if err == nil {
 			err = r.applyCopies(ctx, data, old)

@@ -60,8 +60,7 @@ type Description struct {
 	State *metadata.State `json:"state"`
 	// Suspended is nil if the node or the command was of release 0.2.0 or earlier.
 	Suspended *SuspendedWrites `json:"suspended,omitempty"`
-	// Log is zero if the node or the command was of release 0.5.0 or earlier.
-	Log metadata.LogSummary `json:"log,omitzero"`
+	LogSearch
 	// NodeHashes is archive.HashDataNodes for the addresses at which the nodes ran. It is empty whenever Log is zero.
 	NodeHashes []string `json:"node_hashes,omitempty"`
 	// CountsScannedBytes says that the node knows ChunkRequest.NeedsScannedBytes, unlike one of release 0.3.0. It is
@@ -81,6 +80,8 @@ type ChunkRequest struct {
 	After []byte `json:"after,omitempty"`
 	// NeedsScannedBytes appends to the page how much of the store it covers, as 4 bytes in little-endian order.
 	NeedsScannedBytes bool `json:"needs_scanned_bytes,omitempty"`
+	// NeedsLog asks for the next LogSearch instead of a page of rows.
+	NeedsLog bool `json:"needs_log,omitempty"`
 }
 
 // Source serves snapshots of a node's store to `quorate backup`. It is safe for concurrent use.
@@ -89,8 +90,13 @@ type Source struct {
 	// Archive serves the log that follows a snapshot.
 	Archive *archive.Source
 	budget  *diskio.Budget
-	mutex   sync.Mutex
-	open    map[uint64]*openSnapshot
+	// searchStepBytes is maxSummaryBytes, except in tests.
+	searchStepBytes int
+
+	mutex sync.Mutex
+	open  map[uint64]*openSnapshot
+	// knownLog is the result of the last step of any LogSearch.
+	knownLog metadata.LogSummary
 }
 
 type openSnapshot struct {
@@ -101,6 +107,9 @@ type openSnapshot struct {
 	// mutex is held for reading during each use of snapshot, and for writing to close it.
 	mutex    sync.RWMutex
 	snapshot *kvstore.Snapshot
+	// searchMutex guards log, which is the result of the last step of the LogSearch.
+	searchMutex sync.Mutex
+	log         metadata.LogSummary
 	// Source.mutex guards the remaining fields.
 	usedAt      time.Time
 	resumeTimer *time.Timer
@@ -108,7 +117,7 @@ type openSnapshot struct {
 
 // NewSource returns a Source for data. Its reads count toward budget, which may be nil.
 func NewSource(data *kvstore.Store, budget *diskio.Budget) *Source {
-	return &Source{Store: data, budget: budget, open: map[uint64]*openSnapshot{}}
+	return &Source{Store: data, budget: budget, searchStepBytes: maxSummaryBytes, open: map[uint64]*openSnapshot{}}
 }
 
 // FindResumable returns the description of the snapshot that request can continue, or nil. With request.NeedsCurrent,
@@ -147,7 +156,8 @@ func (s *Source) OpenSnapshot(request BeginRequest, getState func() (*metadata.S
 	open.description.LogTime = time.UnixMilli(s.Store.GetAppliedMillis()).UTC()
 	open.description.State, err = getState()
 	if err == nil {
-		open.description.Log = summarizeLog(s.Archive.Log, s.Store, open.description.State, snapshot.Position, maxSummaryBytes)
+		open.description.LogSearch = s.beginLogSearch(open.description.State, snapshot.Position)
+		open.log = open.description.Log
 		if s.Archive.LocateMembers != nil {
 			open.description.NodeHashes = archive.HashDataNodes(s.Archive.LocateMembers(open.description.State.Members))
 		}
@@ -233,7 +243,11 @@ func (s *Source) ReadChunk(request ChunkRequest) ([]byte, error) {
 	var scannedBytes int
 	task := diskio.Task{Budget: s.budget, GetPressure: func() float64 { return exportPressure }}
 	err := task.RunStep(func() (err error) {
-		page, scannedBytes, err = open.snapshot.ExportPage(query)
+		if request.NeedsLog {
+			page, err = s.readLogSearch(open)
+		} else {
+			page, scannedBytes, err = open.snapshot.ExportPage(query)
+		}
 		return err
 	})
 	if err != nil {
