@@ -19,6 +19,7 @@ type Receipt struct {
 	Rule        string
 	ConfirmedBy NodeSet
 	Results     []int64
+	ZeroBases   ZeroBases
 	Degraded    bool
 	AtRisk      bool
 	Reason      Reason

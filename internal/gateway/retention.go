@@ -95,7 +95,7 @@ func (g *Gateway) describeWrite(call *Call, response *api.Response, mayAbridge b
 			UnixMillis: g.readClusterTime().UnixMilli(), ID: request.ID, IDText: g.ids.getText(call),
 			IsGenerated: call.idSerial != 0, Fingerprint: request.Fingerprint, Scope: request.Scope,
 			Rule: response.Receipt.Rule, Operations: request.Operations, Results: response.Receipt.Results,
-			IsAbridged: !call.isWrite(),
+			ZeroBases: response.Receipt.ZeroBases, IsAbridged: !call.isWrite(),
 		}
 		write.Record = record.Encode()
 	}

@@ -30,9 +30,10 @@ type RequestRecord struct {
 	Fingerprint uint64
 	Conflict    *logentry.Conflict
 	// Index is the entry's index in the log. It differs from Version.Index for a merged entry.
-	Index   uint64
-	Version api.Position
-	Results []int64
+	Index     uint64
+	Version   api.Position
+	Results   []int64
+	ZeroBases api.ZeroBases
 	// WeakRules and Tables, which ascends, describe the entry of a spilled write. They are nil for an applied one.
 	WeakRules []uint64
 	Tables    []api.TableID

@@ -10,6 +10,6 @@ No test had a copy with the recorded inode.
 **Fix.** The original's `current/log` counts under every name of the snapshot's link. The original is also found after a rename within its parent directory, such as the manual's `mv b1 b1.old`, by the recorded inode.
 
 That left a snapshot whose original is elsewhere, or not mounted, which looks the same as the original at another mount point. A recorded device number was rejected: it changes between mounts, and a survivor would then refuse its own `--log-dir`.
-Now [neither of the two may delete the log](../log-owner.md#another-mount-point), and either may adopt it with `--log-dir`.
+Now [neither of the two may delete the log](../log-owner.md#snapshots), and either may adopt it with `--log-dir`.
 
 **Tests.** `TestSnapshotLeavesTheOriginalLogUnchanged`, `TestOriginalIsFoundAfterARenameInItsParent`, `TestSnapshotLeavesTheLogOfAnAbsentOriginalUnchanged` and `TestDataDirectoryAtAnotherMountPointAdoptsItsLog` in `internal/node/datadir`.

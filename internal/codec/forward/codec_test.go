@@ -39,7 +39,8 @@ func newRequestBatch() RequestBatch {
 func newReplyBatch() ReplyBatch {
 	receipt := api.Receipt{
 		Position: maxPosition, Rule: "ASYNC", ConfirmedBy: math.MaxUint64, Results: []int64{-1, 4}, Degraded: true,
-		AtRisk: true, Reason: api.ReasonOperator, Leader: 2, Replayed: true,
+		ZeroBases: api.ZeroBases("").AppendBase(1, api.ZeroBaseStored),
+		AtRisk:    true, Reason: api.ReasonOperator, Leader: 2, Replayed: true,
 	}
 	return ReplyBatch{Stream: StreamID{3, 4, 5}, Sequence: 6, Sequenced: 7, UnconfirmedTag: 5, Contact: Contact{HasParallelReads: true, Catalog: Catalog{Version: 9, UniqueTables: 1<<63 | 1}}, Responses: []api.Response{
 		{Tag: 1, Receipt: receipt},

@@ -18,7 +18,7 @@ import (
 //	names    = name...                                                                        one for each slot
 //	response = kind tag reserved failed ( error | receipt | read | receipt read )             by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
-//	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
+//	receipt  = position new_rule [rule] confirmed_by results degraded at_risk receipt_flags [zero_bases] reason leader
 //	read     = found in_doubt outcome value version next expires_at unix_millis required_byte_limit row_count row...
 //	row      = key value version expires_at
 //
@@ -41,12 +41,18 @@ const (
 	flagCatalog
 )
 
+// The flags of a receipt.
+const (
+	flagReplayed byte = 1 << iota
+	flagZeroBases
+)
+
 // EstimateResponseSize returns an upper bound on the encoded size of response.
 func EstimateResponseSize(response *api.Response) int {
 	if response.Error != nil {
 		return 32 + len(response.Error.Message) + len(response.Error.Reason)
 	}
-	size := 110 + len(response.Receipt.Rule) + 10*len(response.Receipt.Results) + len(response.Value) + len(response.Next)
+	size := 110 + len(response.Receipt.Rule) + 13*len(response.Receipt.Results) + len(response.Value) + len(response.Next)
 	for i := range response.Rows {
 		size += 38 + len(response.Rows[i].Key) + len(response.Rows[i].Value)
 	}
@@ -306,7 +312,11 @@ func appendReceipt(buffer []byte, receipt *api.Receipt, previousRule string) []b
 		buffer = wire.AppendBytes(buffer, receipt.Rule)
 	}
 	buffer = wire.AppendList(wire.AppendUint(buffer, uint64(receipt.ConfirmedBy)), receipt.Results)
-	buffer = wire.AppendBool(wire.AppendBool(wire.AppendBool(buffer, receipt.Degraded), receipt.AtRisk), receipt.Replayed)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, receipt.Degraded), receipt.AtRisk)
+	buffer = append(buffer, encodeFlag(receipt.Replayed, flagReplayed)|encodeFlag(receipt.ZeroBases != "", flagZeroBases))
+	if receipt.ZeroBases != "" {
+		buffer = wire.AppendBytes(buffer, string(receipt.ZeroBases))
+	}
 	return append(buffer, byte(receipt.Reason), byte(receipt.Leader))
 }
 
@@ -320,7 +330,11 @@ func readReceipt(reader *wire.Reader, receipt *api.Receipt, previousRule string)
 	receipt.Results = wire.ReadList[int64](reader)
 	receipt.Degraded = reader.Bool()
 	receipt.AtRisk = reader.Bool()
-	receipt.Replayed = reader.Bool()
+	flags := readEnum(reader, flagReplayed|flagZeroBases)
+	receipt.Replayed, receipt.ZeroBases = flags&flagReplayed != 0, ""
+	if flags&flagZeroBases != 0 {
+		receipt.ZeroBases = api.ZeroBases(reader.Bytes())
+	}
 	receipt.Reason = readEnum(reader, api.ReasonOperator)
 	receipt.Leader = api.NodeID(reader.Byte())
 }

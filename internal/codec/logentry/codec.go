@@ -11,10 +11,10 @@ import (
 const minWriteBytes = 5
 
 // appendEntries appends the entries of one frame.
-func appendEntries(buffer []byte, entries []*Entry) []byte {
+func appendEntries(buffer []byte, version byte, entries []*Entry) []byte {
 	users := make(frameUsers, 0, 16)
 	for _, e := range entries {
-		buffer = appendFields(buffer, e)
+		buffer = appendFields(buffer, version, e)
 		if e.Kind == KindWrite || e.Kind == KindMerged || e.Kind == KindResumed {
 			buffer, users = users.appendUser(buffer, e.User)
 		}
@@ -43,7 +43,7 @@ func ReadCatalog(reader *wire.Reader) Catalog {
 }
 
 // appendFields appends e without its User.
-func appendFields(buffer []byte, e *Entry) []byte {
+func appendFields(buffer []byte, version byte, e *Entry) []byte {
 	buffer = append(buffer, byte(e.Kind))
 	switch e.Kind {
 	case KindNoop, KindDigest:
@@ -68,6 +68,9 @@ func appendFields(buffer []byte, e *Entry) []byte {
 	}
 	buffer = wire.AppendFixed64(append(buffer, e.ID[:]...), e.Fingerprint)
 	buffer = wire.AppendList(wire.AppendUint(buffer, uint64(e.Origin)), e.Results)
+	if version > indexFormatVersion && len(e.Results) > 0 {
+		buffer = wire.AppendBytes(buffer, string(e.ZeroBases))
+	}
 	buffer = wire.AppendUint(buffer, uint64(len(e.Writes)))
 	for i := range e.Writes {
 		write := &e.Writes[i]
@@ -142,6 +145,9 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 		e.Origin = uint32(reader.Uint())
 	}
 	e.Results = wire.ReadListInto(reader, &d.results)
+	if version > indexFormatVersion && len(e.Results) > 0 {
+		e.ZeroBases = api.ZeroBases(reader.Bytes())
+	}
 	start := len(d.writes)
 	for range reader.Count(minWriteBytes) {
 		d.writes = append(d.writes, Write{})
@@ -178,7 +184,7 @@ func readProof(reader *wire.Reader) *Proof {
 
 // EstimateSize returns an upper bound on the entry's encoded size, excluding a Catalog.
 func (e *Entry) EstimateSize() int {
-	size := 70 + len(e.User) + 10*(len(e.Results)+len(e.Dependencies)+len(e.WeakRules))
+	size := 70 + len(e.User) + 13*len(e.Results) + 10*(len(e.Dependencies)+len(e.WeakRules))
 	if e.NeedsDecision {
 		size += 11
 	}

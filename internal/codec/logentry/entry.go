@@ -101,6 +101,8 @@ type Entry struct {
 	User    string
 	Writes  []Write
 	Results []int64
+	// ZeroBases describes Results.
+	ZeroBases api.ZeroBases
 	// Dependencies lists the indexes of the entries and abort records that a KindWrite, KindConflict or KindCancel
 	// entry read before they had committed.
 	Dependencies []uint64
@@ -129,7 +131,7 @@ func (e *Entry) ListRowWrites() []Write {
 func NewCopy(kind Kind, original *Entry, version api.Position) Entry {
 	return Entry{
 		Kind: kind, Version: version, ID: original.ID, Fingerprint: original.Fingerprint, Origin: original.Origin,
-		User: original.User, Writes: original.Writes, Results: original.Results,
+		User: original.User, Writes: original.Writes, Results: original.Results, ZeroBases: original.ZeroBases,
 	}
 }
 

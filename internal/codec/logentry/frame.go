@@ -24,9 +24,11 @@ const (
 	stepsFormatVersion    = 2
 	decisionFormatVersion = 3
 	sequenceFormatVersion = 4
-	// formatVersion is written only for a frame with a Write.IsIndexEntry.
-	formatVersion = 5
-	prefixBytes   = 8
+	// indexFormatVersion is written only for a frame with a Write.IsIndexEntry, and formatVersion only for one with an
+	// Entry.ZeroBases.
+	indexFormatVersion = 5
+	formatVersion      = 6
+	prefixBytes        = 8
 	// MaxFrameBytes bounds a frame, and its entries after decompression.
 	MaxFrameBytes = 8 << 20
 )
@@ -52,9 +54,12 @@ func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame
 	}
 	for _, logEntry := range entries {
 		size += logEntry.EstimateSize()
+		if logEntry.ZeroBases != "" {
+			version = formatVersion
+		}
 		for i := range logEntry.Writes {
 			if write := &logEntry.Writes[i]; write.IsIndexEntry {
-				version = formatVersion
+				version = max(version, indexFormatVersion)
 			} else if write.ReplacesCounter {
 				version = max(version, sequenceFormatVersion)
 			}
@@ -70,7 +75,7 @@ func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame
 		data = wire.AppendInt(wire.AppendUint(data, header.CatalogSequence), header.ClockOffsetMillis)
 	}
 	headerSize := len(data)
-	data = appendEntries(data, entries)
+	data = appendEntries(data, version, entries)
 	if compression != CompressionNone && len(data)-headerSize >= minCompressedBytes {
 		data[prefixBytes+1] = byte(compression)
 		data = slices.Clone(compression.appendCompressed(data[:headerSize:headerSize], data[headerSize:]))

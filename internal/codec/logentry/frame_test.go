@@ -124,7 +124,7 @@ func getPointers(entries []Entry) (pointers []*Entry) {
 
 func TestEstimateSizeIsAnUpperBound(t *testing.T) {
 	for _, logEntry := range sampleEntries {
-		require.GreaterOrEqual(t, logEntry.EstimateSize(), len(appendEntries(nil, []*Entry{logEntry})))
+		require.GreaterOrEqual(t, logEntry.EstimateSize(), len(appendEntries(nil, formatVersion, []*Entry{logEntry})))
 	}
 }
 

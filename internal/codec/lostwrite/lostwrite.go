@@ -6,10 +6,11 @@
 //	write chunk  = version part                 the key's suffix is record_hash:u64 chunk_number:u8
 //	receipt      = version                      a chunk's key without a suffix
 //	record       = unix_millis id[16] id_text is_generated fingerprint:u64 scope rule operation_count operation... results:list
-//	               [table_ids:list [is_abridged]]
+//	               [table_ids:list [is_abridged [zero_bases]]]
 //
 // An operation is encoded as in package forward, with its value uncompressed. The fields in brackets are written from
-// cluster version 4 on, is_abridged from version 5 on, and newer_version, a position for each newer key, from version 6 on.
+// cluster version 4 on, is_abridged from version 5 on, and zero_bases and newer_version, a position for each newer key,
+// from version 6 on.
 package lostwrite
 
 import (
@@ -48,7 +49,8 @@ type Record struct {
 	Rule       string
 	Operations []api.Operation
 	// Results holds the sum of each ADD, as in the receipt.
-	Results []int64
+	Results   []int64
+	ZeroBases api.ZeroBases
 	// IsAbridged says that the operations lack their values, patches and IF conditions, or that only an OUTCOME or a CANCEL has acknowledged the write,
 	// and there are no Operations.
 	IsAbridged bool
@@ -59,7 +61,7 @@ func (r *Record) IsOfQuery() bool { return r.IsAbridged && len(r.Operations) == 
 
 // Encode returns the record with one allocation.
 func (r *Record) Encode() []byte {
-	size := 64 + len(r.IDText) + len(r.Scope) + len(r.Rule) + binary.MaxVarintLen64*len(r.Results)
+	size := 64 + len(r.IDText) + len(r.Scope) + len(r.Rule) + len(r.ZeroBases) + binary.MaxVarintLen64*len(r.Results)
 	for i := range r.Operations {
 		size += forward.EstimateOperationSize(&r.Operations[i])
 	}
@@ -70,8 +72,11 @@ func (r *Record) Encode() []byte {
 		buffer = forward.AppendOperation(buffer, &r.Operations[i])
 	}
 	buffer = wire.AppendList(buffer, r.Results)
-	if r.IsAbridged {
-		buffer = wire.AppendBool(wire.AppendList[api.TableID](buffer, nil), true)
+	if r.IsAbridged || r.ZeroBases != "" {
+		buffer = wire.AppendBool(wire.AppendList[api.TableID](buffer, nil), r.IsAbridged)
+	}
+	if r.ZeroBases != "" {
+		buffer = wire.AppendBytes(buffer, string(r.ZeroBases))
 	}
 	return buffer
 }
@@ -113,6 +118,9 @@ func DecodeRecord(data []byte) (record Record, err error) {
 		wire.ReadList[api.TableID](reader) // A stored record may end with its tables' IDs, which nothing uses.
 	}
 	record.IsAbridged = reader.Len() > 0 && reader.Bool()
+	if reader.Len() > 0 {
+		record.ZeroBases = api.ZeroBases(reader.Bytes())
+	}
 	request := api.Request{Kind: api.KindWrite, Scope: record.Scope, Operations: record.Operations}
 	isValid := record.IsOfQuery() || (request.ValidateStored() == nil && record.Fingerprint != 0)
 	if !isValid || record.ID == (api.RequestID{}) {

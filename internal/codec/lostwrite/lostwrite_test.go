@@ -77,3 +77,16 @@ func FuzzDecodeRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestRecordKeepsItsZeroBasesWithOrWithoutItsValues(t *testing.T) {
+	record := Record{
+		ID: api.RequestID{1}, Fingerprint: 1, Operations: []api.Operation{{Table: []byte("t"), Key: []byte("k"), Value: []byte("v")}},
+		ZeroBases: api.ZeroBases("").AppendBase(1, api.ZeroBaseStored),
+	}
+	for isAbridged, encoded := range map[bool][]byte{false: record.Encode(), true: AbridgeRecord(record.Encode())} {
+		decoded, err := DecodeRecord(encoded)
+		require.NoError(t, err)
+		require.Equal(t, isAbridged, decoded.IsAbridged)
+		require.Equal(t, record.ZeroBases, decoded.ZeroBases)
+	}
+}

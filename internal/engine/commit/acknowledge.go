@@ -116,7 +116,7 @@ func (t *Tracker) awaitLaterIndex(transaction *Transaction) bool {
 	t.WaitingCount++
 	l := transaction.waitQueue
 	l.laterAwaits = append(l.laterAwaits, &Transaction{
-		Caller: transaction.Caller, Index: index, Version: transaction.Version, Results: transaction.Results,
+		Caller: transaction.Caller, Index: index, Version: transaction.Version, Results: transaction.Results, ZeroBases: transaction.ZeroBases,
 		Leader: transaction.Leader, IsReplayed: transaction.IsReplayed, waitQueue: l, admittedAt: t.now,
 		admittedStep: transaction.metStep, isContinued: true, continuesWrite: transaction.isWrite, Timer: transaction.Timer,
 	})
@@ -143,7 +143,7 @@ func (t *Tracker) sendReceipt(transaction *Transaction) {
 	}
 	t.startResponse(transaction).Receipt = api.Receipt{
 		Position: transaction.Version, Rule: step.Rule.Text, ConfirmedBy: transaction.confirmedBy,
-		Results:  transaction.Results,
+		Results: transaction.Results, ZeroBases: transaction.ZeroBases,
 		Degraded: transaction.metStep > 0, AtRisk: step.Rule.Async, Reason: reason, Leader: transaction.Leader,
 		Replayed: transaction.IsReplayed,
 	}

@@ -74,8 +74,9 @@ type Transaction struct {
 	admittedStep, metStep uint8
 
 	Caller Caller
-	// Results goes into the receipt.
-	Results []int64
+	// Results and ZeroBases go into the receipt.
+	Results   []int64
+	ZeroBases api.ZeroBases
 	// Timer is set for a write that this leader has admitted.
 	Timer telemetry.Timer
 	// resumedBlockerCount of the blockerCount unresolved dependencies have been resumed.

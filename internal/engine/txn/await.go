@@ -120,7 +120,8 @@ func (s *Sequencer) awaitReceipt(
 	awaitScope *commit.Scope, write *storage.RequestRecord, original *commit.Transaction,
 ) *commit.Transaction {
 	transaction := &commit.Transaction{
-		Caller: s.caller, Index: write.Index, Version: write.Version, Results: write.Results, Leader: s.state.Leader,
+		Caller: s.caller, Index: write.Index, Version: write.Version, Results: write.Results, ZeroBases: write.ZeroBases,
+		Leader: s.state.Leader,
 	}
 	for _, start := range s.state.History {
 		if start.Epoch == write.Version.Epoch &&

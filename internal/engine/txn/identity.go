@@ -62,7 +62,7 @@ func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope
 		err = s.answerResend(r, writeScope, record, nil)
 	case isWriteLive && write.entry.Fingerprint == r.Fingerprint:
 		first := storage.RequestRecord{
-			Index: write.Index, Version: write.Version, Results: write.Results, Origin: write.entry.Origin,
+			Index: write.Index, Version: write.Version, Results: write.Results, ZeroBases: write.ZeroBases, Origin: write.entry.Origin,
 		}
 		err = s.answerResend(r, writeScope, &first, &write.Transaction)
 	case hasConflict && r.findResubmittedTable(s.catalog) != 0:

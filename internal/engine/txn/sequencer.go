@@ -179,6 +179,7 @@ func (s *Sequencer) SetState(state *metadata.State, getAwaited func(*metadata.Fe
 	s.catalog.addIndexes(previous)
 	s.environment = evaluate.Environment{Epoch: state.Epoch, Refresher: overlayRefresher{s}, RefreshOwner: s.refreshOwner}
 	s.environment.Catalog = s.catalog.logged
+	s.environment.RecordsZeroBases = state.GetClusterVersion() >= api.ClusterVersion6
 	s.Scopes.setState(state)
 	if previous == nil || !reflect.DeepEqual(previous.logged, s.catalog.logged) {
 		s.appender.Append(&logentry.Entry{Kind: logentry.KindCatalog, Catalog: s.catalog.logged})

@@ -170,7 +170,7 @@ func (s *Sequencer) logWrite(pending *pendingWrite, idHash uint64, writeScope *c
 	pending.Version = api.Position{Epoch: s.state.Epoch, Index: pending.Index}
 	s.recentDeletes.addEntry(pending)
 	pending.Caller = s.caller
-	pending.Results = pending.entry.Results
+	pending.Results, pending.ZeroBases = pending.entry.Results, pending.entry.ZeroBases
 	pending.Leader = s.state.Leader
 	pending.account = s.overlayBytes.GetAccount(s.caller.User)
 

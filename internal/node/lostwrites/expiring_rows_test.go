@@ -56,21 +56,29 @@ func TestAddThatFoundNoCounterIgnoresARestoredOne(t *testing.T) {
 	}
 }
 
-// Both ADDs have found a stored 0 with a TTL, in different losses. The expected sum is 2. The actual row is a new one, and so
-// has no TTL.
-func TestKnownBugF1201AddToAStoredZeroDeletesTheRestoredCounter(t *testing.T) {
-	c, _ := loseEpochs(rand.New(rand.NewPCG(0, 0)))
-	c.rows = map[string]modelRow{"t0": {value: []byte("0"), version: api.Position{Epoch: 1, Index: afterIndex}}}
-	for epoch := uint64(1); epoch <= 2; epoch++ {
-		id := fmt.Append(nil, epoch)
-		c.unusedIDs[api.HashRequestID(id)] = true
-		c.reportRecord(api.Position{Epoch: epoch, Index: afterIndex + 1}, "", &lostwrite.Record{
-			ID: api.HashRequestID(id), IDText: id, Fingerprint: 1, Results: []int64{1},
-			Operations: []api.Operation{newOperation(api.OpAdd, 0, 0)},
-		})
-		page, err := ResubmitWrites(t.Context(), expiringCluster{c, 1000}, lostlist.ResubmitQuery{Query: lostlist.Query{Epoch: epoch}})
-		require.NoError(t, err)
-		require.Equal(t, lostlist.ResultResubmitted, page.Results[0].State, page.Results[0].Reason)
+// F1201: each of two losses has an ADD that has started from 0. The first has found a stored 0 with a TTL.
+func TestAddFromZeroKeepsARestoredCounterOnlyIfItHasFoundOne(t *testing.T) {
+	for _, test := range []struct {
+		firstDelta    int64
+		secondBase    api.ZeroBase
+		expectedValue string
+		isReplaced    bool
+	}{{1, api.ZeroBaseStored, "11", false}, {1, api.ZeroBaseAbsent, "10", true}, {0, api.ZeroBaseAbsent, "10", true}} {
+		c, _ := loseEpochs(rand.New(rand.NewPCG(0, 0)))
+		c.rows = map[string]modelRow{"t0": {value: []byte("0"), version: api.Position{Epoch: 1, Index: afterIndex}}}
+		for i, base := range []api.ZeroBase{api.ZeroBaseStored, test.secondBase} {
+			epoch, id, add := uint64(i+1), fmt.Append(nil, i), newOperation(api.OpAdd, 0, 0)
+			add.Delta = []int64{test.firstDelta, 10}[i]
+			c.unusedIDs[api.HashRequestID(id)] = true
+			c.reportRecord(api.Position{Epoch: epoch, Index: afterIndex + 1}, "", &lostwrite.Record{
+				ID: api.HashRequestID(id), IDText: id, Fingerprint: 1, Results: []int64{5, add.Delta},
+				ZeroBases: api.ZeroBases("").AppendBase(1, base), Operations: []api.Operation{newOperation(api.OpAdd, 1, 0), add},
+			})
+			page, err := ResubmitWrites(t.Context(), expiringCluster{c, 1000}, lostlist.ResubmitQuery{Query: lostlist.Query{Epoch: epoch}})
+			require.NoError(t, err)
+			require.Equal(t, lostlist.ResultResubmitted, page.Results[0].State, page.Results[0].Reason)
+		}
+		require.Equal(t, test.expectedValue, c.listValues()[0], test)
+		require.Equal(t, test.isReplaced, c.rows["t0"].replacedAt != api.Position{}, "a delete ends the TTL: %v", test)
 	}
-	require.Equal(t, "1", c.listValues()[0])
 }

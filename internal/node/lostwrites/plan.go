@@ -44,6 +44,7 @@ type keyUse struct {
 	isPatched bool
 	// lostCounter is the value before the lost write's first ADD. It is nil without an ADD, or without its result.
 	lostCounter *int64
+	zeroBase    api.ZeroBase
 }
 
 func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
@@ -69,6 +70,7 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 		if operation.Kind == api.OpAdd && len(results) > 0 {
 			if !use.isWritten {
 				use.lostCounter = new(results[0] - operation.Delta)
+				use.zeroBase = write.ZeroBases.GetBase(len(write.Results) - len(results))
 			}
 			results = results[1:]
 		}
@@ -171,8 +173,11 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 
 // hasFoundNoRow reports whether the lost write has followed the expiry of its row. One of two data nodes can lose both.
 func (u *keyUse) hasFoundNoRow(first *api.Operation, expired *currentRow) bool {
-	hasAddedToZero := first.Kind == api.OpAdd && u.lostCounter != nil && *u.lostCounter == 0 && !u.hasLostCounter(expired)
-	return first.Condition == api.IfAbsent || (first.Condition == api.Unconditional && hasAddedToZero)
+	hasCreatedCounter := u.zeroBase == api.ZeroBaseAbsent
+	if u.zeroBase == api.ZeroBaseUnknown { // A write from before api.ClusterVersion6 has only its sums.
+		hasCreatedCounter = u.lostCounter != nil && *u.lostCounter == 0 && !u.hasLostCounter(expired)
+	}
+	return first.Condition == api.IfAbsent || (first.Condition == api.Unconditional && first.Kind == api.OpAdd && hasCreatedCounter)
 }
 
 // deleteExpiringRow gives the result that the write would have after the imminent expiry of the row.

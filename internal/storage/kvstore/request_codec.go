@@ -9,7 +9,8 @@ import (
 
 // Flags of a request record:
 //
-//	key[16] | flags u8 | index - previous index | [version] | [results] | [fingerprint u64] | [origin] | [conflict]
+//	key[16] | flags u8 | index - previous index | [version] | [results] | [fingerprint u64] | [origin] | [conflict] |
+//	[zero bases]
 //
 // A record without a version has the previous record's epoch and its own index. Format version 1 has only the
 // first three flags.
@@ -21,6 +22,7 @@ const (
 	requestHasOrigin
 	requestHasConflict
 	requestCancelled
+	requestHasZeroBases
 )
 
 // requestCodec encodes or decodes consecutive request records. The zero value starts a block.
@@ -56,6 +58,10 @@ func (c *requestCodec) appendRecord(buffer []byte, id api.RequestID, record stor
 		flags |= requestHasConflict
 		buffer = logentry.AppendConflict(buffer, record.Conflict)
 	}
+	if record.ZeroBases != "" {
+		flags |= requestHasZeroBases
+		buffer = wire.AppendBytes(buffer, string(record.ZeroBases))
+	}
 	buffer[flagsOffset] = flags
 	c.index = record.Index
 	c.epoch = record.Version.Epoch
@@ -85,6 +91,9 @@ func (c *requestCodec) readRecord(reader *wire.Reader) (id api.RequestID, record
 	}
 	if flags&requestHasConflict != 0 {
 		record.Conflict = logentry.ReadConflict(reader)
+	}
+	if flags&requestHasZeroBases != 0 {
+		record.ZeroBases = api.ZeroBases(reader.Bytes())
 	}
 	return id, record
 }

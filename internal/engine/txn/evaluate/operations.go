@@ -38,6 +38,13 @@ func (t *Transaction) completeWrite(
 		}
 		write.Value = strconv.AppendInt(nil, sum, 10)
 		write.ExpiresAt = current.ExpiresAt
+		if sum == operation.Delta && environment.RecordsZeroBases {
+			base := api.ZeroBaseAbsent
+			if current.Found {
+				base = api.ZeroBaseStored
+			}
+			t.entry.ZeroBases = t.entry.ZeroBases.AppendBase(len(t.entry.Results), base)
+		}
 		t.entry.Results = append(t.entry.Results, sum)
 	}
 	return nil

@@ -65,6 +65,8 @@ type Environment struct {
 	UnixMillis int64
 	// Catalog says which tables keep tombstones. If it is nil, no write gets the mark ReplacesCounter.
 	Catalog *logentry.Catalog
+	// RecordsZeroBases says that an entry may have ZeroBases.
+	RecordsZeroBases bool
 	// Refresher is nil if the keys already have the rows to use.
 	Refresher Refresher
 	// RefreshOwner is nil too, or returns the current row of a unique entry that the caller has read.
@@ -167,7 +169,7 @@ func (t *Transaction) Evaluate(environment *Environment) (ttlCount int, conflict
 	var indexed indexWrites
 	if !t.isStatic {
 		t.entry.Writes = slices.Grow(t.entry.ListRowWrites(), t.CountIndexChanges()) // The caller may have reserved that.
-		t.entry.Results = t.entry.Results[:0]
+		t.entry.Results, t.entry.ZeroBases = t.entry.Results[:0], ""
 		indexed.writes = t.entry.Writes[len(t.entry.Writes):]
 		work := document.Work{Limit: MaxWork}
 		for i := range t.operations {
