@@ -22,8 +22,10 @@ const (
 	maxIdleResponseCount = 128
 )
 
-var errNotServing = api.NewNoLeaderError("the elected node could not sequence the request within %v",
-	forward.HoldTimeout)
+var (
+	errNotServing = api.NewNoLeaderError("the elected node could not sequence the request within %v", forward.HoldTimeout)
+	errLeaderBusy = api.NewOverloadError("the request waited %v for the leader's workers or memory", forward.HoldTimeout)
+)
 
 // stream is the leader's end of one gateway's stream.
 type stream struct {
@@ -155,11 +157,12 @@ func (s *stream) GetWaiters() *commit.Waiters { return &s.waiters }
 // refuseExpired refuses the requests that have been held for forward.HoldTimeout.
 func (s *stream) refuseExpired(now host.Time) {
 	for s.batches.Len() > 0 && now-s.batches.Front().receivedAt >= forward.HoldTimeout {
-		err := errNotServing
+		err, batch := errNotServing, s.batches.Front()
 		if cause := s.reply.Contact.WriteOutage; cause != "" {
 			err = api.Errorf(err.Code, "%s: %s", err.Message, cause).WithReason(err.Reason)
+		} else if batch.opened != nil {
+			err = errLeaderBusy // Only a leader that serves opens a batch, so another node would get the same answer.
 		}
-		batch := s.batches.Front()
 		for offset, request := range batch.Requests {
 			if !batch.opened.IsSequenced(offset) {
 				commit.Caller{Client: s, Tag: request.Tag, Kind: request.Kind}.Respond().Error = err

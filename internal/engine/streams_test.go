@@ -124,16 +124,20 @@ func TestExpiredBatchRefusesNoSequencedRequest(t *testing.T) {
 	f.runJobs()
 	s := f.leader.streams.ready[0]
 	s.refuseExpired(f.Time + forward.HoldTimeout)
-	require.Equal(t, []api.Response{{Tag: 2, Kind: api.KindRange, Error: errNotServing}}, s.reply.Responses)
+	require.Equal(t, []api.Response{{Tag: 2, Kind: api.KindRange, Error: errLeaderBusy}}, s.reply.Responses)
 }
 
-// See journal/bugs/f1060-busy-leader-says-no-leader.md.
-func TestKnownBugF1060RequestThatWaitsForAWorkerGetsNoLeader(t *testing.T) {
+// F1060: the reason was no_leader, which sends a client to another node.
+func TestRequestThatWaitsForAWorkerIsRefusedAsOverload(t *testing.T) {
 	f := newStreamFixture(t)
 	f.acceptBatch(0, api.Request{Tag: 4, Kind: api.KindGet, Table: []byte("t"), Key: []byte("cold")})
 	s := f.leader.streams.ready[0]
 	s.refuseExpired(f.Time + forward.HoldTimeout)
-	require.Equal(t, api.ErrorNoLeader, s.reply.Responses[len(s.reply.Responses)-1].Error.Reason)
+	require.Equal(t, api.ErrorOverload, s.reply.Responses[len(s.reply.Responses)-1].Error.Reason)
+
+	s.batches.PushBack(&queuedBatch{RequestBatch: forward.RequestBatch{Requests: []api.Request{{Tag: 5}}}})
+	s.refuseExpired(f.Time + forward.HoldTimeout)
+	require.Equal(t, errNotServing, s.reply.Responses[len(s.reply.Responses)-1].Error, "the leader has not opened this one")
 }
 
 func TestBusyWorkersDelayNoRequestThatNeedsNone(t *testing.T) {

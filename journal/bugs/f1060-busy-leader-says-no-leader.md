@@ -1,11 +1,11 @@
 # F1060: a busy leader refuses with `reason=no_leader`
 
-**Open.** Found by a model-written load of the most expensive writes, on real processes.
+**Found by** a model-written load of the most expensive writes, on real processes.
 
-**How it shows.** A request that has waited 2 s for a worker or for memory is refused with `reason=no_leader`. The refusal is true, but the reason tells a client to try another node, where it should back off.
+**How it showed.** A request that had waited 2 s for a worker or for memory was refused with `reason=no_leader`. The refusal was true, but the reason tells a client to try another node, where it should back off.
 
-**Cause.** `stream.refuseExpired` has one error, which was written for a leader that does not serve yet.
+**Cause.** `stream.refuseExpired` had one error, which was written for a leader that does not serve yet.
 
-**Not tried.** A refusal for overload counts differently in the detection of a stalled leader, so the change belongs with that of [F59](f59-saturated-leader.md).
+**Fix.** Only a leader that serves opens a batch. So the requests of an opened batch get `reason=overload`, unless the leader reports a write outage.
 
-**Test.** `TestKnownBugF1060RequestThatWaitsForAWorkerGetsNoLeader` in `internal/engine`.
+**Test.** `TestRequestThatWaitsForAWorkerIsRefusedAsOverload` in `internal/engine`.
