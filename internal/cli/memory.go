@@ -41,6 +41,8 @@ type heapSample struct {
 	cycleCount, allocatedBytes, liveBytes, goalBytes int64
 	// residentBytes is the memory that the runtime has used and not returned to the system.
 	residentBytes int64
+	// overheadBytes is its part that is neither an object nor free, which includes the goroutines' stacks.
+	overheadBytes int64
 	// pauseCount rises when a collection starts, and cycleCount only when it ends.
 	pauseCount uint64
 }
@@ -50,6 +52,7 @@ func readHeap() heapSample {
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/sched/pauses/total/gc:seconds"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
@@ -57,7 +60,9 @@ func readHeap() heapSample {
 	for _, count := range samples[4].Value.Float64Histogram().Counts {
 		pauseCount += count
 	}
-	return heapSample{getValue(0), getValue(1), getValue(2), getValue(3), getValue(5) - getValue(6), pauseCount}
+	residentBytes := getValue(5) - getValue(6)
+	overheadBytes := residentBytes - getValue(7) - getValue(8)
+	return heapSample{getValue(0), getValue(1), getValue(2), getValue(3), residentBytes, overheadBytes, pauseCount}
 }
 
 func (c collector) run(ctx context.Context) {

@@ -83,11 +83,11 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 }
 
 // newRouterCollector keeps the heap well within totalBytes. As far as that allows, it does not collect continuously beside
-// a large live heap.
+// a large live heap, or beside the stacks of thousands of waiting connections, which count toward the limit too.
 func newRouterCollector(totalBytes int64) collector {
 	limitBytes := min(routerMemoryLimit, totalBytes/2)
 	return collector{routerGCHeadroom, func(liveBytes int64) int64 {
-		return min(max(limitBytes, liveBytes+limitBytes/8), totalBytes*3/4)
+		return min(max(limitBytes, liveBytes+readHeap().overheadBytes+limitBytes/8), totalBytes*3/4)
 	}}
 }
 

@@ -15,3 +15,13 @@ func TestRouterHeapLimitStaysWithinItsControlGroup(t *testing.T) {
 	require.EqualValues(t, routerMemoryLimit, large.getLimit(0))
 	require.Greater(t, large.getLimit(1<<30), int64(1<<30))
 }
+
+// F961: stacks took the limit's whole margin, so a router whose clients were reconnecting collected without a pause.
+func TestRouterHeapLimitLeavesRoomBesideTheStacks(t *testing.T) {
+	const liveBytes, goroutineCount, minStackBytes = 1 << 30, 10_000, 2 << 10
+	for range goroutineCount {
+		go func() { <-t.Context().Done() }()
+	}
+	marginBytes := newRouterCollector(64<<30).getLimit(liveBytes) - liveBytes
+	require.GreaterOrEqual(t, marginBytes, int64(routerMemoryLimit/8+goroutineCount*minStackBytes))
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +20,30 @@ func TestReadThatWaitsForItsOwnClientIsNoBacklog(t *testing.T) {
 	f.sendResponses(api.Response{Tag: tag, Kind: api.KindGet, RequiredByteLimit: api.MaxValueBytes})
 	require.Empty(t, f.runConnected(tickInterval))
 	require.Zero(t, controller.GetBacklog())
+}
+
+// F961: each kept its closed connection in memory, and counted toward the limit on connections.
+func TestAbandonedCallEndsWithoutALeader(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	f.setLeader(api.NoNode)
+	call := f.submitRequest(session, newPut("k", 1))
+	session.IsAbandoned.Store(true)
+	f.runPartitioned(tickInterval)
+	require.Equal(t, ErrAbandoned, call.Response.Error)
+}
+
+// F1250: the timeout started again after the wait for credit, so the reply came after up to 9 s.
+func TestLeaderTimeoutIncludesTheWaitForCredit(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.setLeader(api.NoNode)
+	call := &Call{Request: newPut("k", 1), Done: func(call *Call) { f.done[call] = true }}
+	call.Ticket = new(overload.Controller).GetShare("").Admit(f.host.Time, &call.Request, 0, false)
+	f.runPartitioned(4 * time.Second)
+	f.gateway.Submit(call)
+	f.runPartitioned(400 * time.Millisecond)
+	require.False(t, f.done[call])
+	f.runPartitioned(200 * time.Millisecond)
+	f.requireCode(call, api.CodeRefused)
 }
 
 func TestAbandonedWriteIsNotResentAndNotDenied(t *testing.T) {

@@ -62,6 +62,8 @@ type progress struct {
 	isChargedAsLarge bool
 	// isPipelined says that the call is subject to the pipeline window.
 	isPipelined bool
+	// mayPassBacklog says that the call does not join another session's backlog, as backlog.go explains.
+	mayPassBacklog bool
 	// isOverdue says that the call is large and in flight, but has left the large window.
 	isOverdue bool
 	// isWaiting says that the call is in stream.waiting. If it is its session's first of its batch there,
@@ -121,8 +123,8 @@ type Session struct {
 	number uint64
 	// unknownStreamNumber is the first stream whose confirmation rules out the attempts of a failed call.
 	unknownStreamNumber uint64
-	// backlogCount counts the calls in sendQueues.backlog.
-	backlogCount int
+	// isAfterRead says that a read has been answered since the last call was submitted.
+	isAfterRead bool
 	// memoryBytes and cost are the sums of getMemoryBytes and getCost of the incomplete calls.
 	memoryBytes, cost int
 	wait              sessionWait
@@ -130,6 +132,13 @@ type Session struct {
 	pipelinedUntil host.Time
 	// getReplyBytes and rangeReplyBytes are decaying maxima of the sizes of recent replies.
 	getReplyBytes, rangeReplyBytes int
+}
+
+// CountHeldCall adds sign to HeldCount. It ignores the nil session of a node's own requests.
+func (s *Session) CountHeldCall(sign int) {
+	if s != nil {
+		s.HeldCount += sign
+	}
 }
 
 // WasSent reports whether any attempt of the call has left for a leader.

@@ -35,7 +35,7 @@
 //     earlier attempt can be sequenced after its resend.
 //   - It asks for the outcomes of the writes that a later command of their connection may have overtaken, and fails
 //     the calls that a resend would reorder (order.go).
-//   - It resends the others in their original order. New calls of other sessions pass a long backlog (backlog.go).
+//   - It resends the others in their original order. A long backlog leaves session by session (backlog.go).
 //
 // These invariants hold:
 //
@@ -274,6 +274,7 @@ func (g *Gateway) Submit(call *Call) {
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
 		minByteLimit: g.getFirstByteLimit(&call.Request), queuedAt: g.host.Now(),
 	}
+	call.rankForBacklog()
 	g.weighExpansion(call)
 	g.stampContact(call)
 	g.hasPacedCall = g.hasPacedCall || call.IsPaced
@@ -294,6 +295,9 @@ func (g *Gateway) Submit(call *Call) {
 		g.local.queues.push(call)
 		g.startLocalReads(call.queuedAt)
 		return
+	}
+	if call.Ticket.IsCounted() {
+		call.queuedAt = call.Ticket.StartedAt // LeaderTimeout includes the wait for credit.
 	}
 	g.queues.push(call)
 }
@@ -330,10 +334,12 @@ func (g *Gateway) Advance() host.Time {
 // GetStats returns the current load.
 func (g *Gateway) GetStats() Stats {
 	now := g.host.Now()
+	lacksLeader := !g.stream.confirmed || g.stream.isSilentFor(suspectTimeout, now)
 	return Stats{
 		Upstream: overload.Upstream{
 			Credits: g.credits, RoundTrip: g.stream.pipeline.roundTrip, QueuedCount: g.queues.getCount(),
-			IsStalled: g.hasForwardedCalls() && (!g.stream.confirmed || g.stream.isSilentFor(suspectTimeout, now)),
+			IsConnecting: g.hasForwardedCalls() && !g.stream.confirmed, IsStalled: g.hasForwardedCalls() && lacksLeader,
+			HasOutage: lacksLeader && now-g.repliedAt > overload.MaxAge,
 		},
 		InFlightCount: len(g.stream.inFlight), UsedBytes: g.memory.all.GetTotal(),
 		HasContact: g.hasContact, Leader: g.getLeaderHealth(now),

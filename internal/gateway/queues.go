@@ -9,12 +9,12 @@ import (
 // sendQueues holds the calls that wait to be sent. Small calls pass other sessions' large and pipelined ones, and
 // the sessions that have those are served round-robin.
 //
-// Each session's order is kept by two rules: a call follows its session's calls into the backlog or their bulk queue,
-// and bulk queues are served only while small and backlog are empty. No session has calls in both of those.
+// Each session's order is kept by two rules: a call follows its session's calls into their bulk queue, and bulk queues
+// are served only while small is empty.
 type sendQueues struct {
 	small deque.Deque[*Call]
-	// backlog holds the small calls that were waiting when the stream opened, as backlog.go explains.
-	backlog deque.Deque[*Call]
+	// backlog holds the queues that precede all other bulk queues after a failover, as backlog.go explains. None is empty.
+	backlog deque.Deque[*bulkQueue]
 	// bulk, congested and pipelined hold no empty queue. The queues in congested return to bulk once per tickInterval.
 	// pipelined holds those whose first call needs the pipeline window, so neither window blocks the other's calls.
 	bulk, pipelined roundRobin
@@ -41,22 +41,20 @@ type bulkQueue struct {
 
 func (q *sendQueues) getCount() int { return q.count }
 
-// listSmallQueues returns the queues that all sessions share.
-func (q *sendQueues) listSmallQueues() [2]*deque.Deque[*Call] {
-	return [...]*deque.Deque[*Call]{&q.backlog, &q.small}
-}
+// needsBulkQueue reports whether the call needs more than the byte window.
+func (c *Call) needsBulkQueue() bool { return c.isLarge() || c.isPipelined || c.isBlocked() }
 
 func (q *sendQueues) push(call *Call) {
+	q.insertCall(call, q.backlog.Len() > 0 && !call.mayPassBacklog)
+}
+
+// insertCall puts a small call in the backlog if joinsBacklog is set.
+func (q *sendQueues) insertCall(call *Call, joinsBacklog bool) {
 	q.countCall(call, 1)
 	call.updateByteLimit()
 	queue := q.bySession[call.Session]
-	if queue == nil && !call.isLarge() && !call.isPipelined && !call.isBlocked() {
-		// The queues of the local reads share the sessions, and have no backlog.
-		if q.backlog.Len() > 0 && call.Session != nil && call.Session.backlogCount > 0 {
-			q.pushBacklog(call)
-		} else {
-			q.small.PushBack(call)
-		}
+	if queue == nil && !joinsBacklog && !call.needsBulkQueue() {
+		q.small.PushBack(call)
 		return
 	}
 	if queue == nil {
@@ -65,7 +63,11 @@ func (q *sendQueues) push(call *Call) {
 			q.bySession[call.Session] = queue
 		}
 		queue.calls.PushBack(call)
-		q.scheduleQueue(queue)
+		if call.needsBulkQueue() {
+			q.scheduleQueue(queue)
+		} else {
+			q.backlog.PushBack(queue)
+		}
 		return
 	}
 	// Replies leave in order of submission, so a deferred STALE or AFTER read returns to its position.
@@ -190,14 +192,21 @@ func (q *sendQueues) visitQueues(visit func(queue *bulkQueue)) {
 		visit(queue)
 		q.scheduleQueue(queue)
 	}
+	for range q.backlog.Len() {
+		queue := q.backlog.PopFront()
+		if visit(queue); queue.calls.Len() > 0 {
+			q.backlog.PushBack(queue)
+		} else {
+			delete(q.bySession, queue.session)
+		}
+	}
 }
 
-// removeExpired removes, from the front of each queue, the calls that have waited since cutoff.
+// removeExpired removes, from the front of each queue, the calls that have waited since cutoff. So it does with the
+// abandoned small calls, each of which keeps a closed connection in memory.
 func (q *sendQueues) removeExpired(cutoff host.Time) (calls []*Call) {
-	for _, queue := range q.listSmallQueues() {
-		for queue.Len() > 0 && queue.Front().queuedAt <= cutoff {
-			calls = append(calls, q.popFrom(queue))
-		}
+	for q.small.Len() > 0 && (q.small.Front().queuedAt <= cutoff || q.small.Front().IsAbandoned()) {
+		calls = append(calls, q.popFrom(&q.small))
 	}
 	if cutoff-q.bulkCutoff < tickInterval {
 		return calls
@@ -213,9 +222,7 @@ func (q *sendQueues) removeExpired(cutoff host.Time) (calls []*Call) {
 
 // drainTo removes every call and appends it to calls, keeping each session's order.
 func (q *sendQueues) drainTo(calls []*Call) []*Call {
-	for _, queue := range q.listSmallQueues() {
-		calls = q.drainQueueTo(calls, queue)
-	}
+	calls = q.drainQueueTo(calls, &q.small)
 	q.visitQueues(func(queue *bulkQueue) { calls = q.drainQueueTo(calls, &queue.calls) })
 	return calls
 }
@@ -229,13 +236,11 @@ func (q *sendQueues) drainQueueTo(calls []*Call, queue *deque.Deque[*Call]) []*C
 
 // drainSessionTo is drainTo for the calls of one session.
 func (q *sendQueues) drainSessionTo(calls []*Call, session *Session) []*Call {
-	for _, queue := range q.listSmallQueues() {
-		for range queue.Len() {
-			if queue.Front().Session == session {
-				calls = append(calls, q.popFrom(queue))
-			} else {
-				queue.Rotate(1)
-			}
+	for range q.small.Len() {
+		if q.small.Front().Session == session {
+			calls = append(calls, q.popFrom(&q.small))
+		} else {
+			q.small.Rotate(1)
 		}
 	}
 	if drained := q.bySession[session]; drained != nil {
@@ -249,9 +254,6 @@ func (q *sendQueues) drainSessionTo(calls []*Call, session *Session) []*Call {
 func (q *sendQueues) popFrom(queue *deque.Deque[*Call]) *Call {
 	call := queue.PopFront()
 	q.countCall(call, -1)
-	if queue == &q.backlog && call.Session != nil {
-		call.Session.backlogCount--
-	}
 	return call
 }
 

@@ -32,9 +32,12 @@ func TestRandomOperationsKeepEachSessionsOrder(t *testing.T) {
 				call := &Call{Request: withUser("abc"[index%3:][:1], newGet("k")), Session: session}
 				call.progress = progress{session: session, number: uint64(step), queuedAt: now, isPipelined: isTrueOnceIn(2)}
 				expected[session] = append(expected[session], call)
-				q.push(call)
+				q.insertCall(call, isTrueOnceIn(3))
 			case operation < 14:
 				call := q.popNext(func(*Call) bool { return !isTrueOnceIn(3) }, func(*Call) bool { return isTrueOnceIn(2) }, now)
+				if call == nil {
+					call = q.popBacklog()
+				}
 				if call == nil {
 					call = q.popPipelined(now)
 				}
@@ -56,6 +59,6 @@ func TestRandomOperationsKeepEachSessionsOrder(t *testing.T) {
 		for _, calls := range expected {
 			require.Empty(t, calls, "seed %d", seed)
 		}
-		require.Zero(t, q.getCount()+q.bulk.Len()+q.pipelined.Len()+len(q.bySession), "seed %d", seed)
+		require.Zero(t, q.getCount()+q.backlog.Len()+q.bulk.Len()+q.pipelined.Len()+len(q.bySession), "seed %d", seed)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/flow/overload"
 )
 
 func TestFailoverResendsInOrderWithTheSameIDs(t *testing.T) {
@@ -31,7 +32,7 @@ func TestFailoverResendsInOrderWithTheSameIDs(t *testing.T) {
 	f.answerRequests(resent, nil)
 	f.requireSuccess(calls...)
 	require.Zero(t, f.gateway.GetStats())
-	require.Equal(t, &Session{number: session.number}, session)
+	require.Equal(t, &Session{number: session.number, isAfterRead: true}, session)
 }
 
 // A write may have committed, and its resend finds no lease or an unreachable floor (design case 2).
@@ -113,7 +114,7 @@ func TestSilentLeaderMakesOnlySentWritesUnknown(t *testing.T) {
 	f.runPartitioned(time.Second)
 	f.requireCode(held, api.CodeRefused)
 	require.Contains(t, held.Response.Error.Message, "no leader")
-	require.Equal(t, Stats{Leader: LeaderHealth{IsSilent: true}}, f.gateway.GetStats())
+	require.Equal(t, Stats{Upstream: overload.Upstream{HasOutage: true}, Leader: LeaderHealth{IsSilent: true}}, f.gateway.GetStats())
 }
 
 // The leader judges the age of a resend by its Contact, which must therefore stay that of the call's arrival.

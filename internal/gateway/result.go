@@ -101,6 +101,7 @@ func (g *Gateway) completeCall(call *Call, response *api.Response) {
 	g.releaseMemory(call)
 	if call.isRead() {
 		call.observeReply(forward.GetReadSize(response))
+		call.observeRead(response)
 	}
 	if call.session != nil {
 		call.session.dropCompletedPrefix()
@@ -117,6 +118,10 @@ func (g *Gateway) expireCalls(now host.Time) {
 	}
 	var err *api.Error
 	for _, call := range g.queues.removeExpired(now - timeout) {
+		if call.IsAbandoned() {
+			g.failCall(call, ErrAbandoned)
+			continue
+		}
 		if err == nil {
 			err = g.newTimeoutError(now)
 		}

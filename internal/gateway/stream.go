@@ -226,10 +226,8 @@ func (g *Gateway) releaseSequenced(batch *forward.ReplyBatch, now host.Time) {
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
 		sequenced := s.unsequenced.PopFront()
 		s.unsequencedBytes -= sequenced.size
-		if g.queues.backlog.Len() > 0 {
-			s.backlogWindowBytes += sequenced.size / backlogGrowthDivisor
-		}
 		s.pipeline.releaseBatch(&sequenced, now)
+		g.growBacklogWindow(&sequenced, now)
 		if len(started) > 0 && started[0].Sequence == sequenced.sequence {
 			g.startWaiting(&sequenced, started[0], now)
 			started = started[1:]

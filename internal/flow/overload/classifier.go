@@ -46,6 +46,13 @@ func (c *Classifier) exceedsDepth(pendingCount int32) bool {
 	return pendingCount > max(c.depth+c.depth/4, 1)
 }
 
+// MayBecomeOpenLoop reports whether one more request beside pendingCount unanswered ones can show an open loop. A pause
+// before that request would hide it.
+func (c *Classifier) MayBecomeOpenLoop(pendingCount int32) bool {
+	isFirstOfRead := c.requestCount == 0 && !c.wasDelayed
+	return c.isSuspect || (isFirstOfRead && c.depth > 0 && c.exceedsDepth(pendingCount+1))
+}
+
 // ObserveRequest follows a request, with which pendingCount are unanswered.
 func (c *Classifier) ObserveRequest(pendingCount int32) {
 	c.requestCount = min(c.requestCount+1, minBatchCount)

@@ -52,8 +52,12 @@ type Upstream struct {
 	RoundTrip time.Duration
 	// QueuedCount submitted requests have not been sent yet.
 	QueuedCount int
+	// IsConnecting says that requests are waiting for a leader's first reply.
+	IsConnecting bool
 	// IsStalled says that requests are waiting, and no leader takes them.
 	IsStalled bool
+	// HasOutage says that no leader has replied for MaxAge, which no failover explains.
+	HasOutage bool
 }
 
 // Controller belongs to one server. The zero value is ready to use. Advance belongs to the server's loop; the other

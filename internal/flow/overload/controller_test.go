@@ -40,12 +40,13 @@ type queueModel struct {
 
 type modelRequest struct {
 	Ticket
-	sentAt, servedAt host.Time
-	isBlocked        bool
+	sentAt, servedAt   host.Time
+	isBlocked, mayPass bool
 }
 
 func (r *modelRequest) GetTicket() *Ticket { return &r.Ticket }
 func (r *modelRequest) IsAbandoned() bool  { return false }
+func (r *modelRequest) MayPassQueue() bool { return r.mayPass }
 
 func newQueueModel() *queueModel {
 	q := &queueModel{now: time.Hour, linkDelay: 2 * ms, issuer: Issuer{SpareRate: DefaultSpareRate}}

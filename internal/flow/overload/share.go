@@ -24,8 +24,12 @@ type Share struct {
 	// These are sums since the last sample. refusedCost was not admitted, and servedCost has retired without a refusal.
 	refusedCost atomic.Int64
 	servedCost  int64
-	// rate is the cost that is served per second, in the samples in which any is. lastRate covers only the last one.
+	// rate is the cost that is served per second, as of the samples in which any is. lastRate covers only the last one.
 	rate, lastRate float64
+	// unservedDuration sums the samples since then in which a leader has had requests. wasSilent says that it has answered no
+	// probe in one of them either.
+	unservedDuration time.Duration
+	wasSilent        bool
 	// spareLimit, unless it is 0, bounds the spare rate of the Credits.
 	spareLimit float64
 	shedder    shedder
@@ -79,7 +83,11 @@ func (s *Share) updateWindow(upstream *Upstream) {
 	if s.spareLimit >= spareRate {
 		s.spareLimit = 0
 	}
-	credit := (s.getRecentRate() + cmp.Or(s.spareLimit, spareRate)) * credits.ServiceTime.Seconds()
+	rate := s.getRecentRate()
+	if upstream.HasOutage {
+		rate = 0 // A request in the window delays the replies of its connection for MaxAge.
+	}
+	credit := (rate + cmp.Or(s.spareLimit, spareRate)) * credits.ServiceTime.Seconds()
 	// A queue on the way to the leader raises the round trip too, so its part is bounded.
 	inTransit := s.rate * min(upstream.RoundTrip, longDelay).Seconds()
 	s.window.Store(int64(credit*cmp.Or(s.shedder.windowScale, 1)+inTransit) + minWindow)
@@ -103,15 +111,14 @@ func (s *Share) takeSample(now host.Time) {
 	if c.wasStalled || (c.isBusy && now-c.sampledAt > longDelay) {
 		s.spareLimit = s.rate / 2
 	}
-	rate := float64(s.servedCost) / (now - c.sampledAt).Seconds()
-	if rate > 0 {
-		s.rate += rateWeight * (rate - s.rate)
-		s.lastRate = rate
-	}
+	rate := s.updateRate(now - c.sampledAt)
 	s.isInputLate.Store(false)
 	refusedCost := s.refusedCost.Swap(0)
 	if refusedCost > 0 {
 		s.refusesUntil = now + longDelay
+	}
+	if c.upstream.HasOutage {
+		s.timeouts.limitedAt = now // The refusals alone keep the clients from timing out, so the limit must not grow.
 	}
 	s.ageLimit.Store(int64(s.timeouts.getAgeLimit(now)))
 	s.shedder.observeSample(&sample{
@@ -121,6 +128,26 @@ func (s *Share) takeSample(now host.Time) {
 	})
 	s.servedCost = 0
 	s.isShedding.Store(s.shedder.isActive())
+}
+
+// updateRate returns the rate of a sample of that duration. Behind a slow link, the leader is silent until a batch has
+// arrived, and then answers all of it. Measured in one sample, each batch would raise the window, and so the size of the next.
+func (s *Share) updateRate(duration time.Duration) float64 {
+	if c := s.controller; s.servedCost <= 0 && s.submittedCost > 0 && !c.upstream.IsConnecting {
+		s.unservedDuration += duration
+		s.wasSilent = s.wasSilent || c.wasStalled
+		return 0
+	}
+	if s.wasSilent {
+		duration += s.unservedDuration
+	}
+	s.unservedDuration, s.wasSilent = 0, false
+	if s.servedCost <= 0 {
+		return 0
+	}
+	s.lastRate = float64(s.servedCost) / duration.Seconds()
+	s.rate += rateWeight * (s.lastRate - s.rate)
+	return s.lastRate
 }
 
 // getPart returns a user's part of limit.
@@ -235,6 +262,12 @@ func (t *Ticket) TrySubmit(now host.Time) bool {
 // isTooOld reports whether the client of a request that has waited would probably time out before the reply.
 func (t *Ticket) isTooOld(now host.Time) bool {
 	return t.IsCounted() && now-t.StartedAt > t.Share.timeouts.getAgeLimit(now)
+}
+
+// exceedsLongBacklog reports whether the request has waited for longDelay, in a backlog that takes longer than that. The
+// backlog of a closed loop is seldom as long.
+func (t *Ticket) exceedsLongBacklog(now host.Time) bool {
+	return t.IsCounted() && now-t.StartedAt > longDelay && t.Share.backlog.Load() > t.Share.getLongBacklog()
 }
 
 // isShed reports whether the request is part of the backlog at which shedding began.

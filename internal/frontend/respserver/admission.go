@@ -119,15 +119,17 @@ func (d *dispatcher) pauseClosedLoop() {
 	c.server.pausedCount.Add(1)
 	defer c.server.pausedCount.Add(-1)
 	for c.admission.MustPause() && !c.pipeline.aborted.Load() {
-		c.pipeline.waitForReply(saturationPollInterval)
+		if !c.pipeline.waitForReply(saturationPollInterval) && c.socket.hasClientClosed() {
+			c.observeClose()
+		}
 	}
 }
 
-// waitForReply returns when replies have been written, or after timeout.
-func (p *pipeline) waitForReply(timeout time.Duration) {
+// waitForReply returns true when replies have been written, and false after timeout.
+func (p *pipeline) waitForReply(timeout time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	timer := time.AfterFunc(timeout, func() { p.releaseWeight(0) })
-	defer timer.Stop()
 	p.shrunk.Wait()
+	return timer.Stop()
 }

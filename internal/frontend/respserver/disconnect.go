@@ -2,6 +2,7 @@ package respserver
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,7 @@ func (c *connection) waitForReplies(maxWeight int) {
 		case !c.socket.hasClientClosed():
 		case closedAt.IsZero():
 			closedAt = time.Now()
+			c.observeClose()
 			c.endRelayedBlocks()
 		case time.Since(closedAt) >= closeTimeout && c.cancelHooks != nil:
 			// A client that has closed only its sending half gets these errors, and its later commands still run. One that
@@ -29,6 +31,14 @@ func (c *connection) waitForReplies(maxWeight int) {
 			c.cancelHooks()
 			c.hookContext, c.cancelHooks = nil, nil
 		}
+	}
+}
+
+// observeClose follows a close that a waiting reader has found. Its unread commands are then dropped like those that it has
+// started, if the user's clients are timing out.
+func (c *connection) observeClose() {
+	if c.mayHaveTimedOut(io.EOF) {
+		c.endInput()
 	}
 }
 

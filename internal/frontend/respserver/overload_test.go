@@ -12,6 +12,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -44,12 +45,14 @@ func TestWritesOfAPoolThatHasTimedOutAreNotSent(t *testing.T) {
 		// The server cannot tell this from Close, but the test can read the result.
 		require.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
 	}
-	respservertest.WaitUntil(t, func() bool { return node.RESP.CountEndedInputs() == len(clients) })
-	node.SetState(metadata.State{})
+	// F961: the connections end without a leader too.
 	for _, client := range clients {
-		require.Contains(t, client.ReadReply(), "-REFUSED")
+		require.Contains(t, client.ReadReply(), "-"+gateway.ErrAbandoned.Error())
 	}
-	require.Zero(t, writeCount.Load())
+	respservertest.WaitUntil(t, func() bool { return node.RESP.CountConnections() == 0 })
+	node.SetState(metadata.State{})
+	require.Equal(t, expectedReceipt, respservertest.Dial(t, node).RunInline("PUT t k v"))
+	require.EqualValues(t, 1, writeCount.Load())
 }
 
 func TestWriteOfOneResetConnectionIsNotSent(t *testing.T) {

@@ -95,8 +95,8 @@ func (a *Admission) ObserveRead(wasDelayed, isDrained bool) {
 
 // MustPause reports whether the connection is a closed loop that must not be read, because the backlog is long.
 func (a *Admission) MustPause() bool {
-	isClosedLoop := a.share != nil && !a.classifier.IsOpenLoop
-	return isClosedLoop && a.share.MustPause(a.pendingCount.Load())
+	isClosedLoop, pendingCount := a.share != nil && !a.classifier.IsOpenLoop, a.pendingCount.Load()
+	return isClosedLoop && a.share.MustPause(pendingCount) && !a.classifier.MayBecomeOpenLoop(pendingCount)
 }
 
 // CountPending returns the number of admitted calls that have not been released.

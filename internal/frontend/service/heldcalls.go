@@ -12,6 +12,9 @@ func (s Submission) GetTicket() *overload.Ticket { return &s.Call.Ticket }
 // IsAbandoned implements overload.Request.
 func (s Submission) IsAbandoned() bool { return s.Context.Err() != nil || s.Call.IsAbandoned() }
 
+// MayPassQueue implements overload.Request.
+func (s Submission) MayPassQueue() bool { return s.Call.MayPassQueue() }
+
 // startCalls starts the held calls and then calls, each user's in order, as far as the credits allow.
 func (s *Service) startCalls(calls []Submission) {
 	now, contact := s.ReadClock(), s.backend.GetContact()
@@ -26,20 +29,13 @@ func (s *Service) startCalls(calls []Submission) {
 		if isIndependent || !s.heldCalls.HoldRequest(now, next) {
 			s.startCall(next)
 		} else {
-			countHeldCall(call.Session, 1)
+			call.Session.CountHeldCall(1)
 		}
 	}
 }
 
-// countHeldCall ignores the nil session of the node's own requests.
-func countHeldCall(session *gateway.Session, sign int) {
-	if session != nil {
-		session.HeldCount += sign
-	}
-}
-
 func (s *Service) releaseHeldCall(next Submission, refusal *api.Error) {
-	countHeldCall(next.Call.Session, -1)
+	next.Call.Session.CountHeldCall(-1)
 	if refusal == nil {
 		s.startCall(next)
 		return
