@@ -73,6 +73,7 @@ func (d *dataPlane) checkFreeSpace() {
 	}
 	d.engineLoop.Post(func() {
 		d.engine.SetDiskSpace(isFull, usableBytes)
+		d.engine.SetStagingBytes(dataSpace.getUsableBytes())
 		d.engine.SetSpareLogBytes(logSpace.getSpareBytes())
 	})
 	if isFull == wasFull {

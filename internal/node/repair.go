@@ -30,7 +30,7 @@ var (
 
 func needsRepair(err error) bool {
 	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrDiverged) ||
-		errors.Is(err, errDiskRejected) || errors.Is(err, errUnknownOrigin)
+		errors.Is(err, errDiskRejected) || errors.Is(err, errUnknownOrigin) || errors.Is(err, storage.ErrStoreOutdated)
 }
 
 func isDivergence(err error) bool {
@@ -88,7 +88,9 @@ func (n *node) repairFiles(cause error) error {
 	if err == nil && plan.StartsIncarnation {
 		err = rejected.Move(datadir.GetControlPath(root))
 	}
-	if err == nil && findings.IsStoreDamaged {
+	if err == nil && errors.Is(cause, storage.ErrStoreOutdated) {
+		err = rejected.Move(kvstore.GetDatabasePath(datadir.GetStorePath(root)))
+	} else if err == nil && findings.IsStoreDamaged {
 		err = rejected.Move(datadir.GetStorePath(root))
 	}
 	if err == nil && inspection != nil {
@@ -118,7 +120,7 @@ func (n *node) examineData(cause error, findings *repair.Findings) (*wal.Inspect
 	}
 	// Reading a whole store can take hours, so the error's source decides. The scrubber finds other damage later.
 	findings.IsStoreDamaged = errors.Is(cause, storage.ErrCorrupt) && !errors.Is(cause, storage.ErrLogCorrupt) &&
-		!findings.IsControlDamaged
+		!findings.IsControlDamaged || errors.Is(cause, storage.ErrStoreOutdated)
 	if !findings.IsStoreDamaged {
 		var err error
 		findings.Applied, err = n.readAppliedPosition()

@@ -68,7 +68,8 @@ func (i *instance) releaseFiles(rejected *datadir.Rejected) (isDeleted bool) {
 		i.node.logger.Info("a leader has what the set-aside files hold; deleting them", "path", rejected.Path)
 		err = rejected.Remove()
 		isDeleted = err == nil
-	case i.data != nil && i.data.isDiskFull.Load() && leader != api.NoNode && leader != view.Self:
+	case i.data != nil && (i.data.isDiskFull.Load() || i.data.engine.LacksRebuildSpace()) &&
+		leader != api.NoNode && leader != view.Self:
 		// A store holds only committed entries, which every leader has. Its replacement needs the space.
 		err = os.RemoveAll(rejected.GetStorePath())
 	}

@@ -60,12 +60,14 @@ type Checkpoint interface {
 
 // Installer stages a checkpoint's stream beside the store. Its calls are serialized by the caller.
 type Installer interface {
-	// Write takes the next bytes of the missing ranges.
+	// Write takes the next bytes of the missing ranges. An error wraps ErrDiskFull if that is its cause.
 	io.Writer
 	// Close keeps the staged stream, unless Commit was called, for a later BeginInstall.
 	io.Closer
 	// ListMissing returns the ranges that are not staged, in order. None is empty.
 	ListMissing() []ByteRange
+	// GetReplacedBytes returns the size of the contents that Commit replaces, as of BeginInstall. It does not block.
+	GetReplacedBytes() int64
 	// Commit durably replaces the store's contents with the complete stream, and drops spilled entries.
 	// It is serialized with Apply. A crash leaves the old or the new contents. An error wraps
 	// ErrCorrupt only if the store is no longer usable; any other error leaves the old contents.
@@ -80,4 +82,7 @@ type Checkpointer interface {
 	// BeginInstall validates manifest. It keeps the staged files that manifest has too, also from an earlier
 	// checkpoint or before a restart, and discards the others. At most one Installer is open at a time.
 	BeginInstall(manifest Manifest) (Installer, error)
+	// GetStaged returns the Manifest.Source and the size of the complete staged files, or api.NoNode and 0. It does not
+	// block.
+	GetStaged() (source api.NodeID, byteCount int64)
 }

@@ -90,7 +90,7 @@ func New(h host.Host, store storage.Store, options Options) *Transfer {
 		SessionTimeout: cmp.Or(options.SessionTimeout, time.Minute),
 	}}
 	t := &Transfer{
-		target: target{environment: shared, holders: logHolders{environment: shared}},
+		target: target{environment: shared, holders: logHolders{environment: shared}, stagingBytes: math.MaxInt64},
 		pins:   logPins{environment: shared},
 	}
 	t.source = source{environment: shared, pins: &t.pins}
@@ -145,7 +145,7 @@ func (t *Transfer) Advance(log LogRange) {
 // Start fetches from source, and durably installs, a checkpoint whose applied index exceeds minIndex.
 // The caller does not apply until done is called, which happens once and never inside Start or Cancel.
 // After an error the store is unchanged, unless the error wraps storage.ErrCorrupt, and a later Start
-// with the same source resumes.
+// with the same source resumes. An error that wraps storage.ErrDiskFull is no fault of the source.
 func (t *Transfer) Start(source api.NodeID, minIndex uint64, done func(applied api.Position, err error)) {
 	t.target.start(source, minIndex, done)
 }

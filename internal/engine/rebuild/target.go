@@ -30,6 +30,10 @@ type target struct {
 	// installedBytes is the size of the last checkpoint that this process has installed.
 	installedBytes int64
 	keepAliveTime  host.Time
+	// stagingBytes is the free space of the store's disk above the node's reserve.
+	stagingBytes int64
+	// stagedSourceDeadline ends Transfer.WaitForStagedSource. It is 0 before that wait begins.
+	stagedSourceDeadline host.Time
 }
 
 // request is one call of Transfer.Start.
@@ -51,6 +55,9 @@ type attempt struct {
 	previousID uint64
 	// releasedOffset is the start of the part of the stream that the source had when it sent manifest.
 	releasedOffset int64
+	// replacedBytes is storage.Installer.GetReplacedBytes.
+	replacedBytes int64
+	shortage      shortage
 
 	manifest     *storage.Manifest // nil until received.
 	window       *window           // nil until staging is ready for manifest.
@@ -69,8 +76,7 @@ func (a *attempt) getStagedBytes() int64 {
 
 // getSilenceTimeout waits for a peer as long as it would take to copy byteCount again from another one.
 func (t *target) getSilenceTimeout(byteCount int64) time.Duration {
-	copyTime := time.Duration(byteCount/t.options.BytesPerSecond) * time.Second
-	return max(t.options.SilenceTimeout, min(copyTime, maxSilenceTimeout))
+	return max(t.options.SilenceTimeout, t.estimateCopyTime(byteCount))
 }
 
 // staging is the open installer, if any. Its methods block.
@@ -129,6 +135,9 @@ func (t *target) finishAttempt(applied api.Position, err error) {
 	t.attempt = nil
 	if err != nil {
 		t.holders.nodes = 0 // Their pins do not continue this node's log.
+		if !errors.Is(err, ErrCanceled) && !errors.Is(err, storage.ErrDiskFull) {
+			t.stagedSourceDeadline = t.host.Now()
+		}
 		err = fmt.Errorf("rebuild from node %d: %w", finished.source, err)
 	}
 	t.callLater(func() { finished.done(applied, err) })
@@ -179,12 +188,17 @@ func (t *target) receiveFromSource(from api.NodeID, m message) {
 
 // renewAttempt asks the same source for a new checkpoint, for as long as each has less to fetch than the one before.
 func (t *target) renewAttempt(released *attempt) {
-	if released.window == nil || released.initialMissingBytes >= released.previousMissingBytes {
+	var err error
+	if released.shortage.byteCount > 0 {
+		err = released.shortage.newError()
+	} else if released.window == nil || released.initialMissingBytes >= released.previousMissingBytes {
+		err = errors.New("the source no longer has the checkpoint, or no peer has the log that follows it")
+	}
+	if err != nil {
 		for node := range t.holders.nodes.All() {
 			t.holders.releaseHolder(node)
 		}
-		t.finishAttempt(api.Position{},
-			errors.New("the source no longer has the checkpoint, or no peer has the log that follows it"))
+		t.finishAttempt(api.Position{}, err)
 		return
 	}
 	t.host.CountEvent("rebuild_renewed")
@@ -207,14 +221,20 @@ func (t *target) advance() {
 	if current.manifest != nil && now >= t.keepAliveTime {
 		t.sendKeepAlive(current)
 	}
-	if current.manifest != nil && (current.window == nil || !current.window.isWaiting()) {
+	if current.window != nil {
+		t.updateShortage(current, now)
+	}
+	isPaused := current.shortage.byteCount > 0
+	if current.manifest != nil && (current.window == nil || !current.window.isWaiting() || isPaused) {
 		current.silentSince = now
 	}
 	if now-current.silentSince >= t.getSilenceTimeout(current.getStagedBytes()) {
 		t.finishAttempt(api.Position{}, ErrSourceSilent)
 		return
 	}
-	t.sendRequests(current, now)
+	if !isPaused {
+		t.sendRequests(current, now)
+	}
 	if current.manifest != nil && !t.isStagingBusy {
 		t.advanceStaging(current)
 	}
@@ -249,6 +269,7 @@ func (t *target) advanceStaging(current *attempt) {
 		t.runStaging(host.QueueBulk, func() error { return t.staging.open(t.store, manifest) }, func() {
 			current.window = newWindow(&t.options, t.staging.installer.ListMissing(), t.host.Now())
 			current.initialMissingBytes = current.window.missingBytes
+			current.replacedBytes, t.stagedSourceDeadline = t.staging.installer.GetReplacedBytes(), 0
 			if current.getStagedBytes() > 0 {
 				t.host.CountEvent("rebuild_resumed")
 			}

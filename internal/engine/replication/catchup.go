@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -29,10 +30,26 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 	// A new leader may not have heard yet of a peer that retains more.
 	directive.NeedsCheckpoint = r.lacksSource && !r.awaitsPeer && p.states.GetEpochAge(now) > replicastate.SilenceTimeout
 	directive.AwaitsPeer = r.awaitsPeer && p.state.GetClusterVersion() >= api.ClusterVersion5
+	directive.MayDeleteStore = r.LackingBytes > 0 && p.isStoreRedundant(node)
 	r.isCatchingUp = needsSource
 	r.directedSource = directive.Source
 	r.isRedirected = directive.Source != p.state.Leader
 	r.previousLag = lag
+}
+
+// isStoreRedundant reports whether a majority of the data nodes would be live and have the whole log of node, even after
+// the loss of one more. A node that deletes its store is a new incarnation, which has no vote until it has caught up.
+func (p *Progress) isStoreRedundant(node api.NodeID) bool {
+	holderCount := 0
+	for peer := range (p.states.GetLive().With(p.state.Leader) & p.nodes).Without(node).All() {
+		if p.Durable[peer] > p.replicas[node].Received {
+			holderCount++
+		}
+	}
+	if p.replicas[node].isReadReplica() {
+		holderCount++ // It has no vote to lose.
+	}
+	return holderCount-1 > p.nodes.Count()/2 && len(p.state.Fences) == 0 && !p.state.IsAwaitedByLossCheck(node)
 }
 
 // choosePeer returns the source of a node that is outside the live stream.
@@ -121,6 +138,7 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID, feeds *fe
 		}
 	}
 	current := r.getCurrentSource()
+	copySources := cmp.Or(r.StagedSources, api.NodeSet(0).With(current))
 	busyGateways, lacksPeers := p.selectBusyGateways(), hasTooFewPeers(feeds, leader, live.Without(leader).Count())
 	if r.isReadReplica() {
 		live, lacksPeers = live&^p.Applying, false // It gets only what its source has applied.
@@ -131,7 +149,7 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID, feeds *fe
 		// may never end. Once a feed has been too slow, any node without one is better, also one that catches up itself.
 		retainsNextEntry := p.retainsNextEntry(candidate, node)
 		hasUsableCheckpoint := !retainsNextEntry && candidate != leader && p.retainsNextEntry(leader, candidate)
-		mayHoldPartialCopy := candidate == current && (r.Rebuilding || !retainsNextEntry)
+		mayHoldPartialCopy := copySources.Contains(candidate) && (r.Rebuilding || !retainsNextEntry)
 		isSpare, isSlow := r.feed.isStarved && feeds[candidate] == 0, r.feed.slowSources.Contains(candidate)
 		// Further tries take ever longer, and slow peers may all have the same limit.
 		isFallback := candidate == leader && r.feed.slowSources.Count() > 1

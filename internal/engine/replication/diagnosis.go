@@ -64,6 +64,9 @@ func (r *replica) sampleCopy(now host.Time) {
 func (p *Progress) explainCopy(now host.Time, r *replica) string {
 	text := fmt.Sprintf("copying a checkpoint from %s, because no source retains its next entry: %.1f of %.1f MB",
 		p.state.GetNodeName(r.Source), float64(r.StagedBytes)/1e6, float64(r.CheckpointBytes)/1e6)
+	if r.LackingBytes > 0 {
+		return fmt.Sprintf("%s; it waits for %.1f MB more of free disk space", text, float64(r.LackingBytes)/1e6)
+	}
 	elapsed, copiedBytes := now-r.copyStart.at, float64(r.StagedBytes-r.copyStart.stagedBytes)
 	if elapsed < transferSampleInterval || copiedBytes == 0 {
 		return text

@@ -2,12 +2,14 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 func TestFollowerAcceptsNoFrameBeforeTheRevocationsOfItsSource(t *testing.T) {
@@ -26,7 +28,9 @@ func TestFollowerAcceptsNoFrameBeforeTheRevocationsOfItsSource(t *testing.T) {
 // idleFetcher is a CheckpointFetcher that must not be started.
 type idleFetcher struct{ CheckpointFetcher }
 
-func (idleFetcher) GetProgress() (stagedBytes, totalBytes int64) { return 0, 0 }
+func (idleFetcher) GetProgress() (stagedBytes, totalBytes int64)         { return 0, 0 }
+func (idleFetcher) GetShortage() (byteCount int64, needsStoreSpace bool) { return 0, false }
+func (idleFetcher) GetStagedSource() api.NodeID                          { return api.NoNode }
 
 type followerFixture struct {
 	logFixture
@@ -94,4 +98,44 @@ func TestLaterFollowerHasANewerSessionAlthoughTheClockHasStopped(t *testing.T) {
 	f.follower.changeSource(f.host.Time)
 	later := NewFollower(f.host.Time, f.log, idleFetcher{}, new(Freshness), &metadata.View{State: f.state, Self: c3, Run: 1})
 	require.True(t, f.follower.session.isOlderThan(later.session))
+}
+
+// stagedFetcher has files of c1, and records each Start.
+type stagedFetcher struct {
+	idleFetcher
+	isWaiting bool
+	sources   []api.NodeID
+	done      func(api.Position, error)
+}
+
+func (*stagedFetcher) IsLogPinned() bool           { return false }
+func (*stagedFetcher) GetStagedSource() api.NodeID { return c1 }
+func (s *stagedFetcher) WaitForStagedSource() bool { return s.isWaiting }
+
+func (s *stagedFetcher) Start(source api.NodeID, _ uint64, done func(api.Position, error)) {
+	s.sources, s.done = append(s.sources, source), done
+}
+
+// offerCheckpoint directs the follower to source for two seconds, which has trimmed its next entry.
+func (f *followerFixture) offerCheckpoint(source api.NodeID) {
+	for range 2 * time.Second / heartbeatInterval {
+		f.host.Time += heartbeatInterval
+		f.follower.HandleDirective(f.host.Time, f.follower.session, &Directive{Source: source, NeedsCheckpoint: true})
+		f.runPass()
+		f.follower.HandleAppend(f.host.Time, f.follower.session, &Append{NextIndex: f.log.Last.Index + 1, Trimmed: true})
+	}
+}
+
+func TestFollowerKeepsTheSourceOfItsStagedFiles(t *testing.T) {
+	f, fetcher := newFollowerFixture(t), &stagedFetcher{isWaiting: true}
+	f.state.ClusterVersion = api.ClusterVersion6
+	f.follower.checkpoints = fetcher
+	f.offerCheckpoint(b2)
+	require.Empty(t, fetcher.sources)
+	f.offerCheckpoint(c1)
+	fetcher.done(api.Position{}, storage.ErrDiskFull)
+	require.Zero(t, f.follower.state.SilentSources, "the target's own disk is no fault of the source")
+	fetcher.isWaiting = false
+	f.offerCheckpoint(b2)
+	require.Equal(t, []api.NodeID{c1, b2}, fetcher.sources)
 }

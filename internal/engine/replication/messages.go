@@ -86,6 +86,8 @@ type Confirm struct {
 	HeardRelays api.NodeSet
 	// PressurePercent is the replica's storage.Store.GetPressure.
 	PressurePercent uint64
+	// StagedSources holds the node from which the replica has a part of a checkpoint, if any. It needs api.ClusterVersion6.
+	StagedSources api.NodeSet
 	Diagnostics
 }
 
@@ -95,6 +97,8 @@ type Diagnostics struct {
 	ReceivedBytes uint64
 	// StagedBytes of CheckpointBytes have been copied, while the replica is rebuilding.
 	StagedBytes, CheckpointBytes uint64
+	// LackingBytes is the disk space for which that copy waits. It needs api.ClusterVersion6.
+	LackingBytes uint64
 	// WriteDuration is how long the last log write took, or the age of the running one if that is more.
 	WriteDuration time.Duration
 	// IsDiskSlow says that the backlog waits for the disk, not for the link.
@@ -114,6 +118,8 @@ type Directive struct {
 	NeedsCheckpoint bool
 	// AwaitsPeer says that the replica needs a checkpoint, but waits for its source's copy. It needs api.ClusterVersion5.
 	AwaitsPeer bool
+	// MayDeleteStore says that the replica's files are not needed, even if another data node fails.
+	MayDeleteStore bool
 	// Every write acknowledged before FreshAt, an echoed Confirm.SentAt, is at or below FreshIndex.
 	// FreshAt is 0 if the leader cannot assert that.
 	FreshAt    host.Time
@@ -193,14 +199,18 @@ func (a *Append) encode(epoch uint64, session Session) [][]byte {
 func (c *Confirm) encode(epoch uint64, session Session) []byte {
 	flags := encodeFlags(c.IsReadReplica, c.Rebuilding, c.IsDraining, c.IsDiskSlow, c.IsDiskFull, c.AwaitsControlState)
 	flags |= c.PressurePercent<<pressureShift | encodeMemoryFlags(c.Memory)
-	return encodeMessage(tagConfirm, epoch, session, flags, c.Incarnation, c.Base, c.Received, c.Durable,
+	buffer := encodeMessage(tagConfirm, epoch, session, flags, c.Incarnation, c.Base, c.Received, c.Durable,
 		c.Applied, uint64(c.Source), uint64(c.SilentSources), uint64(c.SentAt), uint64(c.Echo), uint64(c.HeardRelays),
 		c.ReceivedBytes, c.StagedBytes, c.CheckpointBytes, uint64(c.WriteDuration))
+	if c.StagedSources != 0 || c.LackingBytes != 0 {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(c.StagedSources)), c.LackingBytes)
+	}
+	return buffer
 }
 
 func (d *Directive) encode(epoch uint64, session Session) []byte {
-	buffer := encodeMessage(tagDirective, epoch, session, encodeFlags(d.AwaitsPeer, d.ShouldDrain, d.NeedsCheckpoint),
-		uint64(d.Source), uint64(d.FreshAt), d.FreshIndex, d.RejoinIndex)
+	flags := encodeFlags(d.MayDeleteStore, d.AwaitsPeer, d.ShouldDrain, d.NeedsCheckpoint)
+	buffer := encodeMessage(tagDirective, epoch, session, flags, uint64(d.Source), uint64(d.FreshAt), d.FreshIndex, d.RejoinIndex)
 	return appendMemberIndexes(buffer, d.MemberIndexes)
 }
 
@@ -236,16 +246,20 @@ func DecodeMessage(payload []byte) (Message, error) {
 				WriteDuration: time.Duration(reader.Uint()),
 			},
 		}
+		if reader.Len() > 0 {
+			c.StagedSources, c.LackingBytes = api.NodeSet(reader.Uint()), reader.Uint()
+		}
 		decodeFlags(flags, &c.IsReadReplica, &c.Rebuilding, &c.IsDraining, &c.IsDiskSlow, &c.IsDiskFull, &c.AwaitsControlState)
 		c.PressurePercent = min(flags>>pressureShift, maxPressurePercent)
 		c.Memory = decodeMemoryFlags(flags)
 		message.Confirm = c
 	case tagDirective:
-		message.Directive = &Directive{
+		d := &Directive{
 			Source: readNode(reader), FreshAt: host.Time(reader.Uint()),
 			FreshIndex: reader.Uint(), RejoinIndex: reader.Uint(), MemberIndexes: readMemberIndexes(reader),
 		}
-		decodeFlags(flags, &message.Directive.AwaitsPeer, &message.Directive.ShouldDrain, &message.Directive.NeedsCheckpoint)
+		decodeFlags(flags, &d.MayDeleteStore, &d.AwaitsPeer, &d.ShouldDrain, &d.NeedsCheckpoint)
+		message.Directive = d
 	case tagCommitNotice:
 		message.CommitNotice = &CommitNotice{CommitIndex: reader.Uint(), LastIndex: reader.Uint()}
 		decodeFlags(flags, &message.CommitNotice.IsCommitted)

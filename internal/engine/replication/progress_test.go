@@ -122,6 +122,21 @@ func TestCheckpointIsNeededOnlyIfNoNodeRetainsTheNextEntry(t *testing.T) {
 	require.True(t, f.requestDirective(c3, base-1).NeedsCheckpoint)
 }
 
+func TestCheckpointComesFromTheSourceOfTheStagedFiles(t *testing.T) {
+	const base = 100
+	for _, staged := range []api.NodeID{b2, c1} {
+		f := newLeaderFixture(t, Options{})
+		f.log.Base.Index = base
+		f.appendFrame()
+		for node := range allReplicas.Without(c3).All() {
+			f.receiveConfirm(node, firstSession, Confirm{Base: base, Received: f.log.Last.Index, Durable: f.log.Last.Index, Source: a1})
+		}
+		f.host.TakeSent()
+		f.receiveConfirm(c3, Session{Run: firstSession.Run + 1}, Confirm{Source: a1, StagedSources: api.NodeSet(0).With(staged)})
+		require.Equal(t, staged, f.takeMessages()[0].Directive.Source)
+	}
+}
+
 // The leader does not stream a trimmed entry even if its tail still has it, and without new frames it measures no lag.
 func TestLiveReplicaThatLacksATrimmedEntryIsRedirected(t *testing.T) {
 	f := newLeaderFixture(t, Options{})

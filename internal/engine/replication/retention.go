@@ -30,7 +30,7 @@ type TrimLimits struct {
 }
 
 // IsTrimDue reports whether Trim should be called.
-func (l *Log) IsTrimDue(now host.Time) bool { return now >= l.trimAt && !l.trimming && !l.rebuilding }
+func (l *Log) IsTrimDue(now host.Time) bool { return now >= l.trimAt && !l.trimming }
 
 // Trim releases old frames that the store has flushed.
 func (l *Log) Trim(now host.Time, limits TrimLimits) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +23,10 @@ const (
 	obsoleteName        = "obsolete"         // A replaced database; deleted by Open.
 	scrubCursorName     = "scrub.cursor"     // The name of the last file that a scrub verified.
 )
+
+// GetDatabasePath returns the part of a store's directory that a checkpoint replaces. Without it, the store is empty, and
+// keeps its staged files.
+func GetDatabasePath(directory string) string { return filepath.Join(directory, dataName) }
 
 // rootDirectory is the directory that a store owns.
 type rootDirectory struct {
@@ -45,6 +50,17 @@ func (d rootDirectory) remove(names ...string) (err error) {
 		err = errors.Join(err, d.fs.RemoveAll(d.getPath(name)))
 	}
 	return err
+}
+
+// sumFileBytes returns the size of the files in an entry. It omits partialName, and what it cannot examine.
+func (d rootDirectory) sumFileBytes(name string) (byteCount int64) {
+	fileNames, _ := d.fs.List(d.getPath(name))
+	for _, fileName := range fileNames {
+		if info, err := d.fs.Stat(d.getPath(name, fileName)); err == nil && fileName != partialName {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
 }
 
 // rename durably renames an entry.

@@ -27,10 +27,11 @@ type installer struct {
 	store    *Store
 	manifest storage.Manifest
 	// missing holds the incomplete files in order. partial, if not nil, holds fileOffset bytes of the first.
-	missing    []missingFile
-	partial    vfs.File
-	fileOffset int64
-	buffer     []byte
+	missing       []missingFile
+	partial       vfs.File
+	fileOffset    int64
+	buffer        []byte
+	replacedBytes int64
 }
 
 type missingFile struct {
@@ -60,10 +61,14 @@ func (s *Store) BeginInstall(manifest storage.Manifest) (storage.Installer, erro
 		return nil, err
 	}
 	s.stagedIndex.Store(manifest.Applied.Index)
-	if err := s.root.prepareStaging(manifest); err != nil {
-		return nil, fmt.Errorf("prepare staging directory: %w", err)
+	err := s.root.prepareStaging(manifest)
+	if err == nil {
+		err = s.loadStaging()
 	}
-	result := &installer{store: s, manifest: manifest}
+	if err != nil {
+		return nil, fmt.Errorf("prepare staging directory: %w", markDiskFull(err))
+	}
+	result := &installer{store: s, manifest: manifest, replacedBytes: s.root.sumFileBytes(dataName)}
 	var offset int64
 	for _, file := range manifest.Files {
 		if info, err := s.root.fs.Stat(s.root.getPath(stagingName, file.Name)); err != nil || info.Size() != file.Size {
@@ -73,6 +78,16 @@ func (s *Store) BeginInstall(manifest storage.Manifest) (storage.Installer, erro
 	}
 	return result, nil
 }
+
+// markDiskFull is classifyError for staged files, whose damage is not that of the store.
+func markDiskFull(err error) error {
+	if diskio.IsOutOfSpace(err) {
+		return fmt.Errorf("%w: %w", storage.ErrDiskFull, err)
+	}
+	return err
+}
+
+func (i *installer) GetReplacedBytes() int64 { return i.replacedBytes }
 
 func (i *installer) ListMissing() (ranges []storage.ByteRange) {
 	stagedBytes := i.fileOffset
@@ -97,7 +112,7 @@ func (i *installer) Write(data []byte) (writtenCount int, err error) {
 			break
 		}
 		if err := i.appendToFile(file, data[writtenCount:writtenCount+size]); err != nil {
-			return writtenCount, fmt.Errorf("stage checkpoint file %s: %w", file.name, err)
+			return writtenCount, fmt.Errorf("stage checkpoint file %s: %w", file.name, markDiskFull(err))
 		}
 		writtenCount += size
 	}
@@ -130,6 +145,7 @@ func (i *installer) appendToFile(file missingFile, data []byte) error {
 	}
 	i.missing = i.missing[1:]
 	i.fileOffset = 0
+	i.store.stagedBytes.Add(file.Size)
 	return root.fs.Rename(partialPath, root.getPath(stagingName, file.name))
 }
 
@@ -158,6 +174,7 @@ func (i *installer) Commit() error {
 		err = fmt.Errorf("applied position is %v, expected %v", applied, i.manifest.Applied)
 	}
 	if err != nil {
+		i.store.stagedBytes.Store(0)
 		// The cause is not wrapped: damage to the staged files is not damage to this store.
 		return errors.Join(errors.New("staged checkpoint is invalid: "+err.Error()),
 			root.remove(stagingIdentityName, stagingName))

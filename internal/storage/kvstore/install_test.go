@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -64,6 +65,26 @@ func TestStagedFileIsKeptOnlyIfItIsEqual(t *testing.T) {
 			require.Len(t, names, len(next.Files))
 		})
 	}
+}
+
+func TestStagedFilesOutliveARestartAndTheDatabase(t *testing.T) {
+	manifest := storage.Manifest{
+		ID: 1, Source: 3, Applied: api.Position{Epoch: 1, Index: 100},
+		Files: []storage.CheckpointFile{{Name: "a", Size: 5}, {Name: "b", Size: 7}},
+	}
+	target := newPebbleFixture(t)
+	require.NoError(t, applyRows(target.Store, oldRowCount, testValueBytes))
+	require.NoError(t, stageCheckpoint(t, target.Store, manifest, make([]byte, 8)).Close())
+	require.NoError(t, target.Close())
+	require.NoError(t, target.fs.RemoveAll(GetDatabasePath(target.root.path)))
+	target.openStore()
+	require.Zero(t, target.GetApplied())
+	source, byteCount := target.GetStaged()
+	require.Equal(t, manifest.Source, source)
+	require.EqualValues(t, 5, byteCount)
+	installer, err := target.BeginInstall(manifest)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, countMissingBytes(installer))
 }
 
 func TestBeginInstallRefusesInvalidManifest(t *testing.T) {

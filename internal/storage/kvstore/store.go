@@ -64,6 +64,9 @@ type Store struct {
 
 	// stagedIndex is the applied index of the checkpoint in the staging directory, or 0.
 	stagedIndex atomic.Uint64
+	// stagedSource is the api.NodeID of that checkpoint's source, and stagedBytes the size of its complete files.
+	stagedSource atomic.Uint32
+	stagedBytes  atomic.Int64
 
 	snapshots sync.Map // The set of open *Snapshot.
 	leased    leasedSnapshots
@@ -137,11 +140,9 @@ func (s *Store) load() (err error) {
 	if err := s.intents.load(s.database); err != nil {
 		return err
 	}
-	stagedIndex, err := s.root.readStagedIndex()
-	if err != nil {
+	if err := s.loadStaging(); err != nil {
 		return err
 	}
-	s.stagedIndex.Store(stagedIndex)
 	s.nextCatalog.Store(s.applier.catalog)
 	s.lastWrites.reset(s.applier.progress.applied.Index)
 	s.applier.publish()
