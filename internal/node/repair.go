@@ -103,6 +103,11 @@ func (n *node) repairFiles(cause error) error {
 		n.logger.Info("rejoining as a read replica, with the same log and store")
 		return nil
 	}
+	if errors.Is(cause, storage.ErrStoreOutdated) {
+		n.metrics.countEvent("outdated_store_set_aside")
+		n.logger.Warn("rejoining without the outdated store", "cause", cause, "set_aside", rejected.Path)
+		return nil
+	}
 	n.metrics.countEvent("disk_repaired")
 	if plan.StartsIncarnation {
 		n.metrics.countEvent("disk_set_aside")
