@@ -74,8 +74,15 @@ func (*constantStore) Get(_ api.TableID, key []byte, options storedvalue.ReadOpt
 	}
 }
 
-// GetRows finds no row, like Get for a key that is not in memory.
-func (*constantStore) GetRows([]storage.RowRead) error { return nil }
+func (s *constantStore) GetRows(reads []storage.RowRead) error {
+	for i := range reads {
+		value, err := s.Get(reads[i].Table, reads[i].Key, reads[i].Options)
+		reads[i].Value, reads[i].IsNotInMemory = value, err != nil
+	}
+	return nil
+}
+
+func (*constantStore) PrefetchRequests([]api.RequestID) {}
 
 func (*constantStore) GetRequest(storage.RequestQuery) (storage.RequestRecord, error) {
 	return storage.RequestRecord{}, nil

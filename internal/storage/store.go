@@ -18,6 +18,8 @@ type RowRead struct {
 	Options storedvalue.ReadOptions
 	// Value is the result.
 	Value storedvalue.Value
+	// IsNotInMemory replaces the result where Store.Get would return ErrNotInMemory.
+	IsNotInMemory bool
 }
 
 // RangeQuery selects the keys in [Start, End). An empty bound is open.
@@ -98,6 +100,8 @@ type Store interface {
 	// committed write or a conflict with its fingerprint, another committed write, a cancellation, another conflict,
 	// and the last aborted write. A committed write without a fingerprint has every fingerprint.
 	GetRequest(query RequestQuery) (RequestRecord, error)
+	// PrefetchRequests starts to load into the CPU's cache what a GetRequest of each of keys reads first. It does not block.
+	PrefetchRequests(keys []api.RequestID)
 	// GetRequestHorizon accounts for every record that an earlier GetRequest missed by expiry. It does not block.
 	GetRequestHorizon() RequestHorizon
 	// ScanExpired returns up to limit keys of table with 0 < ExpiresAt <= unixMillis, in order of expiry time.

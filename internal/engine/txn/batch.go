@@ -3,7 +3,6 @@ package txn
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/slicepool"
-	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/txn/evaluate"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -18,12 +17,6 @@ import (
 // A read is valid if the overlay holds every write that it may have missed. The overlay keeps those for an open batch,
 // but Prepare runs before the sequencer knows the batch. So OpenBatch compares the store's position before the reads
 // with what the overlay has evicted, and discards the preparation if there is a gap. See journal/leader-loop.md.
-
-// maxPreparedValueBytes bounds the value that Prepare copies for a GET.
-const maxPreparedValueBytes = 16 << 10
-
-// maxPreparedOperations is the size of the largest transaction whose keys Prepare reads.
-const maxPreparedOperations = 16
 
 // Batch is a group of requests on its way through the sequencer.
 type Batch struct {
@@ -94,27 +87,9 @@ func (p *Preparer) Prepare(requests []api.Request) *Batch {
 	}
 	batch := newBatch(requests, p.catalog)
 	batch.readPosition = p.store.GetApplied()
-	for i := range batch.requests {
-		r := &batch.requests[i]
-		// The reads of a large transaction would hold back the stream's later batches.
-		if r.query != nil || len(r.Operations) > maxPreparedOperations {
-			continue
-		}
-		err := readFromMemory(p.store, r)
-		if err != nil {
-			batch.Abandon()
-			return nil // A worker repeats the read, and reports the error.
-		}
-		if r.markReadyIfRead(); r.state == stateReady {
-			p.speculateEdits(r)
-			if r.transaction.HasDocuments() && readOwners(p.store, storedvalue.ReadOptions{MemoryOnly: true}, r) != nil {
-				r.state, r.needsOwners = stateReading, true // A worker repeats the read, and reports an error.
-			}
-		}
-		if r.memory = p.holdDocuments(r); r.state == stateReady {
-			r.reserveIndexWrites()
-			batch.readyCount++
-		}
+	if p.readFromMemory(batch) != nil {
+		batch.Abandon()
+		return nil // A worker repeats the read, and reports the error.
 	}
 	return batch
 }

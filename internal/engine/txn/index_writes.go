@@ -50,15 +50,19 @@ func (r *prefetchedRequest) setIndexes(c *catalog, mayHaveRead bool) {
 	}
 }
 
-// readOwners reads the unique entries that the edits of requests change, in batches. It returns storage.ErrNotInMemory,
-// having set none, if options has MemoryOnly and memory lacks one.
+// readOwners reads the unique entries that the edits of requests change, in batches. If options has MemoryOnly, a request
+// gets none of them unless memory has them all, and needsOwners says so.
 func readOwners(store storage.Store, options storedvalue.ReadOptions, requests ...*prefetchedRequest) error {
-	var reads []storage.RowRead
+	readCount := 0
+	for _, r := range requests {
+		readCount += r.transaction.CountOwnerReads()
+	}
+	if readCount == 0 {
+		return nil
+	}
+	reads := make([]storage.RowRead, 0, readCount)
 	for _, r := range requests {
 		reads = r.transaction.AppendOwnerReads(reads, options)
-	}
-	if len(reads) == 0 {
-		return nil
 	}
 	for chunk := range slices.Chunk(reads, ownersPerRead) {
 		if err := store.GetRows(chunk); err != nil {
@@ -66,7 +70,12 @@ func readOwners(store storage.Store, options storedvalue.ReadOptions, requests .
 		}
 	}
 	for _, r := range requests {
-		reads = r.transaction.SetOwners(reads)
+		count := r.transaction.CountOwnerReads()
+		r.needsOwners = slices.ContainsFunc(reads[:count], func(read storage.RowRead) bool { return read.IsNotInMemory })
+		if !r.needsOwners {
+			r.transaction.SetOwners(reads[:count])
+		}
+		reads = reads[count:]
 	}
 	return nil
 }
@@ -75,7 +84,11 @@ func readOwners(store storage.Store, options storedvalue.ReadOptions, requests .
 // added. r must then be evaluated at once. A worker repeats a read that fails, and reports the error.
 func (s *Sequencer) completeOwners(r *prefetchedRequest) (isComplete bool) {
 	options := storedvalue.ReadOptions{MemoryOnly: true, Spilled: s.getStoredIndex() > s.appliedIndex}
-	reads := r.transaction.AppendOwnerReads(nil, options)
+	readCount := r.transaction.CountOwnerReads()
+	if readCount == 0 {
+		return true
+	}
+	reads := r.transaction.AppendOwnerReads(make([]storage.RowRead, 0, readCount), options)
 	s.editWork += len(reads) * workPerOperation
 	for i := range reads {
 		read := &reads[i]

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/tervola/quorate/internal/api"
@@ -235,32 +234,4 @@ func readRecord(store storage.Store, r *prefetchedRequest, source storedvalue.Re
 		r.needsRecord = false
 	}
 	return err
-}
-
-// readFromMemory reads the record and then the keys of r. Whatever memory does not serve remains unread.
-func readFromMemory(store storage.Store, r *prefetchedRequest) error {
-	if err := readRecord(store, r, storedvalue.ReadOptions{MemoryOnly: true}); err != nil {
-		return err
-	}
-	for i := range r.keys {
-		key := &r.keys[i]
-		if !key.NeedsValue {
-			continue
-		}
-		name, options := r.describeRead(i)
-		options.MemoryOnly = true
-		isLimited := r.Kind == api.KindGet
-		if isLimited {
-			options.MaxValueBytes = min(cmp.Or(options.MaxValueBytes, maxPreparedValueBytes), maxPreparedValueBytes)
-		}
-		value, err := store.Get(key.Table, name, options)
-		switch {
-		case errors.Is(err, storage.ErrNotInMemory) || (isLimited && value.OmittedBytes > 0):
-		case err != nil:
-			return err
-		default:
-			r.setValue(key, value)
-		}
-	}
-	return nil
 }

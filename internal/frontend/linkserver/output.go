@@ -19,6 +19,9 @@ import (
 // maxRetainedOutputBytes bounds the buffer that a link keeps between two writes.
 const maxRetainedOutputBytes = 64 << 10
 
+// maxPooledOutputBytes bounds each buffer of outputPool.
+const maxPooledOutputBytes = 4 << 20
+
 // linkOutput holds what a link's writer has not taken. It is safe for concurrent use.
 type linkOutput struct {
 	// wakeup has a capacity of 1.
@@ -93,18 +96,31 @@ func (l *link) writeOutput() {
 		isClosed = o.isClosed
 		o.mutex.Unlock()
 
-		for _, reply := range replies {
-			buffer = l.appendReply(buffer, reply)
-		}
+		l.sendOutput(buffer, replies)
 		clear(replies)
 		replies = replies[:0]
-		if len(buffer) > 0 {
-			l.connection.Send(buffer)
-		}
 		if cap(buffer) > maxRetainedOutputBytes {
 			buffer = nil
 		}
 	}
+}
+
+// outputPool lets the links share the few large buffers that the replies to queries need.
+var outputPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func (l *link) sendOutput(messages []byte, replies []queuedReply) {
+	pooled := outputPool.Get().(*[]byte)
+	buffer := append((*pooled)[:0], messages...)
+	for _, reply := range replies {
+		buffer = l.appendReply(buffer, reply)
+	}
+	if len(buffer) > 0 {
+		l.connection.Send(buffer)
+	}
+	if cap(buffer) <= maxPooledOutputBytes {
+		*pooled = buffer
+	}
+	outputPool.Put(pooled)
 }
 
 func (l *link) appendReply(buffer []byte, reply queuedReply) []byte {

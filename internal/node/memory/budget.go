@@ -29,6 +29,9 @@ const (
 	// The indexes have room for rows of dataRatio times the budget, at rowBytes each, unless the caches would then have
 	// less than their minimum. A miss of a cache usually costs a read of the page cache, and one of the indexes two disk reads.
 	dataRatio, rowBytes = 10, 400
+	// A row from the page cache costs five times the CPU of one from the row cache, which therefore grows with the budget.
+	// Its ring becomes resident as rows are written, and not only as they are read, so it has a bound.
+	rowCacheDivisor, maxRowCacheBytes = FullSizeBytes / kvstore.DefaultRowCacheBytes, 2 << 30
 	// minQueueBytes admits the largest request to each queue, of which a client gets at least a half.
 	minQueueBytes = 32 << 20
 )
@@ -50,7 +53,7 @@ func NewBudget(totalBytes int64) Budget {
 	b.WriteBufferBytes = b.ScaleSize(kvstore.DefaultWriteBufferBytes)
 	b.RequestIDBytes = b.ScaleSize(api.RequestIDMemoryBytes)
 	indexBytes := int64(float64(totalBytes) * dataRatio / rowBytes * kvstore.IndexBytesPerRow)
-	cacheBytes, fullRowCacheBytes := totalBytes*3/4-b.sumFixedBytes()-indexBytes, b.ScaleSize(kvstore.DefaultRowCacheBytes)
+	cacheBytes, fullRowCacheBytes := totalBytes*3/4-b.sumFixedBytes()-indexBytes, min(totalBytes/rowCacheDivisor, maxRowCacheBytes)
 	b.RowCacheBytes = min(max(cacheBytes/2, fullRowCacheBytes/2), fullRowCacheBytes)
 	b.BlockCacheBytes = min(max(cacheBytes-b.RowCacheBytes, totalBytes/256), totalBytes/16)
 	return b

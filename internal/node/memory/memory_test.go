@@ -28,7 +28,8 @@ func TestIndexesHoldRowsOfTenTimesTheBudget(t *testing.T) {
 func TestLargeBudgetHasCachesOfFullSize(t *testing.T) {
 	b := NewBudget(16 << 30)
 	require.EqualValues(t, 1<<30, b.BlockCacheBytes)
-	require.EqualValues(t, kvstore.DefaultRowCacheBytes, b.RowCacheBytes)
+	require.EqualValues(t, 512<<20, b.RowCacheBytes)
+	require.EqualValues(t, 2<<30, NewBudget(1<<40).RowCacheBytes)
 }
 
 func TestLargerCacheIsAtTheCostOfTheIndexes(t *testing.T) {

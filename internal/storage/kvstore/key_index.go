@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/tervola/quorate/internal/base/cpucache"
 )
 
 const (
@@ -111,6 +113,25 @@ func (x *keyIndex) insertRecords(source *arena, records []hashedRecord) {
 			source.getHeader(previous).next.Store(uint32(hashed.record))
 		}
 		atomic.StoreUint64(slot, hashed.hash&indexTagMask|uint64(hashed.record))
+	}
+}
+
+func (x *keyIndex) prefetchSlot(hash uint64) {
+	table := *x.table.Load()
+	cpucache.Prefetch(&table[scaleHash(hash&indexTagMask, len(table))])
+}
+
+// prefetchRecord starts to load the header and the key of the first record with the tag of hash, if there is one.
+func (x *keyIndex) prefetchRecord(source *arena, hash uint64) (hasTag bool) {
+	table, tag := *x.table.Load(), hash&indexTagMask
+	for i := scaleHash(tag, len(table)); ; i = (i + 1) & (len(table) - 1) {
+		switch slot := atomic.LoadUint64(&table[i]); {
+		case slot == 0:
+			return false
+		case slot&indexTagMask == tag:
+			source.prefetchKeys([]record{record(slot)})
+			return true
+		}
 	}
 }
 

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tervola/quorate/internal/base/cpucache"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/valuelog"
@@ -19,82 +19,72 @@ func (s *Store) GetRows(reads []storage.RowRead) error {
 		if buffer, isOnDisk := s.database.(*writeBuffer); isOnDisk && s.spill == nil {
 			return buffer.readRows(reads)
 		}
-		for i := 0; i < len(reads) && err == nil; i++ {
+		for i := range reads {
 			read := &reads[i]
 			read.Value, err = s.readRowWithSpill(encodeTableKey(prefixRow, read.Table, read.Key), read.Options)
+			if read.IsNotInMemory = errors.Is(err, storage.ErrNotInMemory); err != nil && !read.IsNotInMemory {
+				return err
+			}
 		}
-		return err
+		return nil
 	})
-}
-
-// coldRead is a read that memory may be unable to answer.
-type coldRead struct {
-	key     []byte
-	hash    uint64
-	options storedvalue.ReadOptions
-	value   *storedvalue.Value
 }
 
 // readRow consults the write buffer, the filter and the caches, and then the disk.
 func (w *writeBuffer) readRow(key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error) {
-	hash, epoch := hashKey(key), w.cache.epoch.Load()
-	value, err := w.readRowInMemory(hash, key, options)
-	if options.MemoryOnly || !errors.Is(err, storage.ErrNotInMemory) {
-		return value, err
+	epoch, reads := w.cache.epoch.Load(), [...]rowLookup{{key: key, hash: hashKey(key), options: options}}
+	if err := w.readFromMemory(reads[:]); err != nil || reads[0].isRead {
+		return reads[0].value, err
 	}
-	var loaded storedvalue.Value // It escapes to the heap, which value must not.
-	err = w.loadRows(epoch, []coldRead{{key, hash, options, &loaded}})
-	return loaded, err
+	if options.MemoryOnly {
+		return storedvalue.Value{}, storage.ErrNotInMemory
+	}
+	cold := reads[0] // It escapes to the heap, which reads must not.
+	err := w.loadRows(epoch, []*rowLookup{&cold})
+	return cold.value, err
 }
 
-func (w *writeBuffer) readRows(reads []storage.RowRead) (err error) {
-	epoch, encoded := w.cache.epoch.Load(), encodeReads(reads)
-	cold := encoded[:0]
-	for chunk := range slices.Chunk(encoded, prefetchCount) {
-		w.prefetchRows(chunk)
-		for _, read := range chunk {
-			*read.value, err = w.readRowInMemory(read.hash, read.key, read.options)
-			if !read.options.MemoryOnly && errors.Is(err, storage.ErrNotInMemory) {
-				cold = append(cold, read)
-			} else if err != nil {
-				return err
-			}
-		}
-	}
-	return w.loadRows(epoch, cold)
+// readScratch is the memory of one readRows.
+type readScratch struct {
+	reads []rowLookup
+	cold  []*rowLookup
+	keys  []byte
 }
 
-func encodeReads(reads []storage.RowRead) []coldRead {
-	byteCount := 0
+var readScratchPool = sync.Pool{New: func() any { return new(readScratch) }}
+
+func (w *writeBuffer) readRows(reads []storage.RowRead) error {
+	epoch, scratch := w.cache.epoch.Load(), readScratchPool.Get().(*readScratch)
+	defer scratch.release()
 	for i := range reads {
-		byteCount += tablePrefixBytes + len(reads[i].Key)
+		start := len(scratch.keys)
+		scratch.keys = appendTableKey(scratch.keys, prefixRow, reads[i].Table, reads[i].Key)
+		key := slices.Clip(scratch.keys[start:])
+		scratch.reads = append(scratch.reads, rowLookup{key: key, hash: hashKey(key), options: reads[i].Options})
 	}
-	encoded, keys := make([]coldRead, len(reads)), make([]byte, 0, byteCount)
+	for chunk := range slices.Chunk(scratch.reads, prefetchCount) {
+		if err := w.readFromMemory(chunk); err != nil {
+			return err
+		}
+	}
 	for i := range reads {
-		read, start := &reads[i], len(keys)
-		keys = appendTableKey(keys, prefixRow, read.Table, read.Key)
-		key := slices.Clip(keys[start:])
-		encoded[i] = coldRead{key, hashKey(key), read.Options, &read.Value}
+		read := &scratch.reads[i]
+		if reads[i].IsNotInMemory = !read.isRead && read.options.MemoryOnly; !read.isRead && !read.options.MemoryOnly {
+			scratch.cold = append(scratch.cold, read)
+		}
 	}
-	return encoded
+	err := w.loadRows(epoch, scratch.cold)
+	for i := range reads {
+		reads[i].Value = scratch.reads[i].value
+	}
+	return err
 }
 
-// prefetchRows overlaps the first cache miss in each structure that readRowInMemory consults.
-func (w *writeBuffer) prefetchRows(reads []coldRead) {
-	for _, current := range w.view.Load().listGenerations() {
-		table := *current.index.table.Load()
-		for i := range reads {
-			cpucache.Prefetch(&table[scaleHash(reads[i].hash&indexTagMask, len(table))])
-		}
-	}
-	filter := w.filter.complete.Load()
-	for i := range reads {
-		if filter != nil {
-			word, _ := filter.findBits(reads[i].hash)
-			cpucache.Prefetch(word)
-		}
-		w.cache.prefetchRow(reads[i].hash, reads[i].key)
-	}
+func (s *readScratch) release() {
+	clear(s.reads)
+	clear(s.cold)
+	s.reads, s.cold, s.keys = s.reads[:0], s.cold[:0], s.keys[:0]
+	readScratchPool.Put(s)
 }
 
 // maxSearcherCount bounds the goroutines of all batches together. A disk needs no more to be busy, and hundreds would queue
@@ -107,14 +97,14 @@ const maxSearcherCount = 32
 // A search of Pebble makes up to three disk reads in series, and cannot start one without waiting for it. So the searches
 // have a goroutine each, and a batch takes about as long however few of its rows have a slot. The caller makes the first,
 // which is usually the only one, because growing a new goroutine's stack adds a quarter to its CPU time.
-func (w *writeBuffer) loadRows(epoch uint64, reads []coldRead) error {
+func (w *writeBuffer) loadRows(epoch uint64, reads []*rowLookup) error {
 	if len(reads) == 0 {
 		return nil
 	}
 	finishRead := func(offset int, row []byte) (err error) {
-		read := &reads[offset]
+		read := reads[offset]
 		w.cache.addRow(epoch, read.hash, read.key, row)
-		*read.value, err = copyRow(row, read.options)
+		read.value, err = copyRow(row, read.options)
 		return err
 	}
 	searchPebble := func(offset int) error {

@@ -91,13 +91,17 @@ func (t *recordTable) findSlot(hash uint64) uint64 {
 	return 0
 }
 
+func (t *recordTable) prefetchBuckets(hash uint64) {
+	buckets, _ := t.findBuckets(hash)
+	cpucache.Prefetch(buckets[0])
+	cpucache.Prefetch(buckets[1])
+}
+
 // setRecords gives the key of each hash the record with the ID at the same offset, or none for 0. It returns how many of
 // the keys without a record had a slot.
 func (t *recordTable) setRecords(hashes, ids []uint64) (removedCount int64) {
 	for _, hash := range hashes {
-		buckets, _ := t.findBuckets(hash)
-		cpucache.Prefetch(buckets[0])
-		cpucache.Prefetch(buckets[1])
+		t.prefetchBuckets(hash)
 	}
 	addedCount := int64(0)
 	for i, hash := range hashes {
@@ -206,6 +210,13 @@ func (x *recordIndex) findRecord(hash uint64, key []byte, log *valuelog.Log) uin
 	}
 	logEnd := log.GetEnd()
 	return logEnd - (logEnd-lowBits)&idMask
+}
+
+// prefetchBuckets starts the loads of findRecord.
+func (x *recordIndex) prefetchBuckets(hash uint64) {
+	if table := x.current.Load(); table != nil {
+		table.prefetchBuckets(hash)
+	}
 }
 
 func (x *recordIndex) isDeleted(key []byte) bool {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/cpucache"
 )
 
 // A new filter holds filterGrowthFactor times the retained IDs, up to largeFilterCapacity. Beyond that it holds one
@@ -91,6 +92,17 @@ func (r *requestIndex) getOpenFilter() *requestFilter {
 	added := newRequestFilter(max(capacity, minFilterCapacity, retainedCount/largeFilterCount))
 	r.filters.Store(new(append(slices.Clip(filters), added)))
 	return added
+}
+
+// prefetchIDs starts the first loads of findCandidates.
+func (r *requestIndex) prefetchIDs(ids []api.RequestID) {
+	filters := *r.filters.Load()
+	for _, id := range ids {
+		hash := maphash.Comparable(r.seed, id)
+		for _, filter := range filters {
+			cpucache.Prefetch(filter.getBucket(hash))
+		}
+	}
 }
 
 // findCandidates returns, in ascending order, disjoint spans that include every retained record of id.

@@ -100,6 +100,11 @@ func isLegacyRecord(record storage.RequestRecord) bool {
 	return record.Fingerprint == 0 && !record.Cancelled
 }
 
+// PrefetchRequests implements storage.Store.
+func (s *Store) PrefetchRequests(keys []api.RequestID) {
+	s.tryUseBuffer(func(*writeBuffer) { s.requests.prefetchIDs(keys) })
+}
+
 // GetRequest implements storage.Store.
 func (s *Store) GetRequest(query storage.RequestQuery) (storage.RequestRecord, error) {
 	var lookup requestLookup

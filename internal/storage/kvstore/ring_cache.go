@@ -181,6 +181,19 @@ func (c *ringCache) prefetchBucket(hash uint64) {
 	}
 }
 
+// prefetchEntry starts to load the first byteCount bytes of the entry with the tag of hash, if there is one.
+func (c *ringCache) prefetchEntry(hash uint64, byteCount int) (hasTag bool) {
+	s := c.getShard(hash)
+	s.mutex.Lock()
+	var stored []byte
+	if s.memory != nil {
+		stored = s.findEntry(hash)
+	}
+	s.mutex.Unlock()
+	cpucache.PrefetchSlice(stored[:min(len(stored), byteCount)])
+	return stored != nil
+}
+
 // reset empties the cache and releases its memory.
 func (c *ringCache) reset() {
 	for i := range c.shards {

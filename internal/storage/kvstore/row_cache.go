@@ -102,6 +102,15 @@ func (c *rowCache) prefetchRow(hash uint64, key []byte) {
 	}
 }
 
+// prefetchEntry follows prefetchRow, and starts to load byteCount bytes of the row.
+func (c *rowCache) prefetchEntry(hash uint64, key []byte, byteCount int) {
+	for i := range c.classes {
+		if class := &c.classes[i]; class.mayContain(key) && class.rows.prefetchEntry(hash, len(key)+byteCount) {
+			return
+		}
+	}
+}
+
 // addRow caches a row that was read from the disk. The caller loaded readEpoch before it searched the write buffer.
 func (c *rowCache) addRow(readEpoch, hash uint64, key, value []byte) {
 	isCurrent := func() bool { return readEpoch == c.epoch.Load() }

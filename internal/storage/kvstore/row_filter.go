@@ -63,7 +63,8 @@ type rowFilter struct {
 func newRowFilter(base *pebbleDatabase, log *valuelog.Log, options Options) *rowFilter {
 	limits := divideIndexBytes(options.IndexBytes)
 	return &rowFilter{
-		base: base, smallBytes: int(options.RowCacheBytes / 4), maxBytes: int(limits.filterBytes), canAllocate: options.CanAllocate,
+		base: base, smallBytes: int(min(options.RowCacheBytes, DefaultRowCacheBytes) / 4),
+		maxBytes: int(limits.filterBytes), canAllocate: options.CanAllocate,
 		log: log, records: recordIndex{maxBucketCount: int(limits.tableBytes/cacheLineBytes) + 1},
 		unfiltered:    unfilteredTables{listTables: options.ListScannedTables},
 		buildRequests: make(chan struct{}, 1), scannerCount: max(runtime.GOMAXPROCS(0)/processorsPerScanner, 1),

@@ -47,10 +47,18 @@ func (o observedStore) Get(table api.TableID, key []byte, options storedvalue.Re
 func (o observedStore) GetRows(reads []storage.RowRead) error {
 	var delay time.Duration
 	for i := range reads {
-		delay = max(delay, o.node.readDelays[string(reads[i].Key)])
+		if !reads[i].Options.MemoryOnly {
+			delay = max(delay, o.node.readDelays[string(reads[i].Key)])
+		}
 	}
 	o.node.process.readDelay += delay
-	return o.Store.GetRows(reads)
+	err := o.Store.GetRows(reads)
+	for i := range reads {
+		if read := &reads[i]; read.Options.MemoryOnly && (!o.drawIsInMemory() || o.node.readDelays[string(read.Key)] > 0) {
+			read.Value, read.IsNotInMemory = storedvalue.Value{}, true
+		}
+	}
+	return err
 }
 
 func (o observedStore) GetRequest(query storage.RequestQuery) (storage.RequestRecord, error) {

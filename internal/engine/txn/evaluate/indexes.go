@@ -272,14 +272,31 @@ func (e *edit) hasUncheckedValue() bool {
 	return false
 }
 
+// CountOwnerReads returns how many reads AppendOwnerReads appends.
+func (t *Transaction) CountOwnerReads() (count int) {
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		if result := t.keys[i].edit; result != nil && result.needsOwners {
+			count += result.countUniqueChanges()
+		}
+	}
+	return count
+}
+
+func (e *edit) countUniqueChanges() (count int) {
+	for i := range e.changes {
+		if e.changes[i].IsUnique() {
+			count++
+		}
+	}
+	return count
+}
+
 // AppendOwnerReads follows ComputeEdits, and appends the reads of the unique entries whose owners are unknown.
 func (t *Transaction) AppendOwnerReads(reads []storage.RowRead, options storedvalue.ReadOptions) []storage.RowRead {
 	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
 		if result := t.keys[i].edit; result != nil && result.needsOwners {
-			if len(reads)+len(result.changes) > cap(reads) {
-				reads = slices.Grow(reads, max(len(result.changes), len(reads)))
-			}
-			for _, change := range result.changes {
+			for offset := range result.changes {
+				change := &result.changes[offset]
 				// An owner with a longer key is another row, and no more needs to be known of it.
 				if options.MaxValueBytes = len(change.Value); bytes.Equal(change.Key, index.ProgressKey) {
 					options.MaxValueBytes = 0
@@ -293,21 +310,15 @@ func (t *Transaction) AppendOwnerReads(reads []storage.RowRead, options storedva
 	return reads
 }
 
-// SetOwners takes the results of AppendOwnerReads from the front of reads, and returns the remainder.
-func (t *Transaction) SetOwners(reads []storage.RowRead) []storage.RowRead {
+// SetOwners takes the results of AppendOwnerReads.
+func (t *Transaction) SetOwners(reads []storage.RowRead) {
 	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
 		if key := &t.keys[i]; key.edit != nil && key.edit.needsOwners {
 			key.edit = new(*key.edit) // A copy of the transaction may share it.
-			count := 0
-			for _, change := range key.edit.changes {
-				if change.IsUnique() {
-					count++
-				}
-			}
+			count := key.edit.countUniqueChanges()
 			key.edit.owners, key.edit.needsOwners, reads = reads[:count], false, reads[count:]
 		}
 	}
-	return reads
 }
 
 // indexWrites collects the index changes of one evaluation.
