@@ -27,3 +27,16 @@ loop:
 	CMPQ       AX, CX
 	JB         loop
 	RET
+
+// func prefetchLines(addresses *uintptr, count int)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVQ addresses+0(FP), AX
+	MOVQ count+8(FP), CX
+
+loop:
+	MOVQ       (AX), DX
+	PREFETCHT0 (DX)
+	ADDQ       $8, AX
+	DECQ       CX
+	JNZ        loop
+	RET

@@ -6,3 +6,8 @@ package cpucache
 func prefetchRange(start, size uintptr)
 
 func prefetchRangeForWrite(start, size uintptr)
+
+// prefetchLines takes a positive count.
+//
+//go:noescape
+func prefetchLines(addresses *uintptr, count int)

@@ -49,13 +49,13 @@ func (b *Bounds) ApplyTo(request *api.Request) (err error) {
 			return err
 		}
 	}
-	keys := keyRange{prefix: slices.Clip(prefix), start: prefix, end: append(slices.Clip(prefix), afterAllTags)}
+	keys := keyRange{prefix: slices.Clip(prefix), start: prefix, end: append(slices.Clip(prefix), AfterAllTags)}
 	if len(prefix) == 0 {
 		keys.start = []byte{nullTag}
 	}
 	err = errors.Join(
-		keys.applyBound("GE", b.GreaterOrEqual, keys.raiseStart), keys.applyBound("GT", b.Greater, keys.raiseStart, afterAllTags),
-		keys.applyBound("LE", b.LessOrEqual, keys.lowerEnd, afterAllTags), keys.applyBound("LT", b.Less, keys.lowerEnd))
+		keys.applyBound("GE", b.GreaterOrEqual, keys.raiseStart), keys.applyBound("GT", b.Greater, keys.raiseStart, AfterAllTags),
+		keys.applyBound("LE", b.LessOrEqual, keys.lowerEnd, AfterAllTags), keys.applyBound("LT", b.Less, keys.lowerEnd))
 	if err == nil && len(b.Cursor) > 0 {
 		err = keys.applyCursor(b.Cursor, request)
 	}

@@ -34,9 +34,10 @@ const (
 	positiveTag = 0x32
 	stringTag   = 0x40
 	typeStep    = 0x10
-	// afterAllTags follows every key that continues a prefix of whole fields.
-	afterAllTags = 0xff
 )
+
+// AfterAllTags follows every key that continues a prefix of whole fields.
+const AfterAllTags = 0xff
 
 // appendField returns an error, which completes a sentence about the field, if no index can hold value.
 func appendField(key []byte, value document.Value) ([]byte, error) {
@@ -116,15 +117,43 @@ func (e Entry) GetRowKey() []byte {
 	}
 	rest := e.Key
 	for rest[0] != rowKeyTag {
-		switch rest[0] {
-		case negativeTag:
-			rest = rest[3+bytes.IndexByte(rest[3:], 0xff):]
-		case positiveTag:
-			rest = rest[3+bytes.IndexByte(rest[3:], 0):]
-		case stringTag:
-			rest = rest[bytes.IndexByte(rest, 0):]
-		}
-		rest = rest[1:]
+		rest = rest[max(measureField(rest), 1):]
 	}
 	return rest[1:]
+}
+
+// MeasureFields returns the length of the first fieldCount fields of any bytes, or 0 if they begin with fewer. The result
+// depends on no later byte.
+func MeasureFields(key []byte, fieldCount int) (length int) {
+	for range fieldCount {
+		fieldLength := measureField(key[length:])
+		if fieldLength == 0 {
+			return 0
+		}
+		length += fieldLength
+	}
+	return length
+}
+
+// measureField is MeasureFields for one field.
+func measureField(key []byte) int {
+	if len(key) == 0 {
+		return 0
+	}
+	start, terminator := 3, byte(0)
+	switch key[0] {
+	case nullTag, falseTag, trueTag, zeroTag:
+		return 1
+	case negativeTag:
+		terminator = 0xff
+	case positiveTag:
+	case stringTag:
+		start = 1
+	default:
+		return 0
+	}
+	if offset := bytes.IndexByte(key[min(start, len(key)):], terminator); offset >= 0 {
+		return start + offset + 1
+	}
+	return 0
 }

@@ -2,8 +2,8 @@ package kvstore
 
 import "errors"
 
-// backgroundSortRecordCount bounds the rows that a scan has to sort, once there has been one.
-const backgroundSortRecordCount = 32 << 10
+// backgroundSortRecordCount bounds the rows that a scan has to sort, unless it is the first of its table and generation.
+const backgroundSortRecordCount = 8 << 10
 
 // bufferBatch implements batch. Its records are in the active generation, beyond the committed state.
 type bufferBatch struct{ buffer *writeBuffer }

@@ -83,8 +83,8 @@ func (s bufferState) get(base pointReader, key []byte, visit func(value []byte) 
 	}
 }
 
-// listRuns returns runs with every key of the state that is in keys. An earlier run overrides a later one. All states
-// share the runs, so they may also have later and hidden records, which runCursor.findVisible skips.
+// listRuns returns runs with every key of the state that is in keys, and no other. An earlier run overrides a later one. All
+// states share the runs, so they may also have later and hidden records, which runCursor.findVisible skips.
 func (s bufferState) listRuns(keys span) (runs []runCursor) {
 	for i, current := range s.view.listGenerations() {
 		hiding := s.listHidingSpans(i, keys)
@@ -94,25 +94,22 @@ func (s bufferState) listRuns(keys span) (runs []runCursor) {
 			}
 			order := current.getOrder(s.states[i], part, keys)
 			for _, sorted := range slices.Backward(order) {
-				runs = append(runs, runCursor{current, sorted.records, s.states[i].last, hiding})
+				if records := sorted.selectSpan(&current.arena, keys); len(records) > 0 {
+					runs = append(runs, runCursor{current, records, s.states[i].last, hiding})
+				}
 			}
 		}
 	}
 	return runs
 }
 
-// scanRuns visits base as overridden by runs. It returns errStaleView, having visited nothing, unless
-// isCurrent still holds once the scan of base has begun.
+// scanRuns visits base as overridden by runs, which it consumes. It returns errStaleView, having visited nothing,
+// unless isCurrent still holds once the scan of base has begun.
 func scanRuns(
 	runs []runCursor, base scanner, isCurrent func() bool,
 	keys span, order direction, visit func(key, value []byte) error,
 ) error {
-	merge := runMerge{order: order, maxStepCount: keys.maxStepCount}
-	for _, cursor := range runs {
-		if cursor.records = cursor.source.arena.selectSpan(cursor.records, keys); len(cursor.records) > 0 {
-			merge.cursors = append(merge.cursors, cursor)
-		}
-	}
+	merge := runMerge{order: order, cursors: runs, maxStepCount: keys.maxStepCount}
 	var hasBegun bool
 	var visitErr error // Carries errStopScan out of the scan of base.
 	visitThrough := func(key, value []byte) error {

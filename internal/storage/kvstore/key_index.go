@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/tervola/quorate/internal/base/cpucache"
 )
@@ -116,20 +117,21 @@ func (x *keyIndex) insertRecords(source *arena, records []hashedRecord) {
 	}
 }
 
-func (x *keyIndex) prefetchSlot(hash uint64) {
+func (x *keyIndex) prefetchSlot(prefetches *cpucache.Batch, hash uint64) {
 	table := *x.table.Load()
-	cpucache.Prefetch(&table[scaleHash(hash&indexTagMask, len(table))])
+	prefetches.AddLine(unsafe.Pointer(&table[scaleHash(hash&indexTagMask, len(table))]))
 }
 
 // prefetchRecord starts to load the header and the key of the first record with the tag of hash, if there is one.
-func (x *keyIndex) prefetchRecord(source *arena, hash uint64) (hasTag bool) {
+func (x *keyIndex) prefetchRecord(prefetches *cpucache.Batch, source *arena, hash uint64) (hasTag bool) {
 	table, tag := *x.table.Load(), hash&indexTagMask
 	for i := scaleHash(tag, len(table)); ; i = (i + 1) & (len(table) - 1) {
 		switch slot := atomic.LoadUint64(&table[i]); {
 		case slot == 0:
 			return false
 		case slot&indexTagMask == tag:
-			source.prefetchKeys([]record{record(slot)})
+			header := source.getBytes(address(slot))
+			prefetches.AddBytes(header[:min(len(header), cacheLineBytes+1)])
 			return true
 		}
 	}

@@ -54,6 +54,22 @@ type rangePage struct {
 	next      []byte
 	// needsLargeRow says that the scan has ended at a row above MaxRowBytes, which belongs in the page.
 	needsLargeRow bool
+	// freeMemory is the unused end of the allocation that the last small row shares.
+	freeMemory []byte
+}
+
+// allocateBytes returns an empty slice with a capacity of byteCount. Small rows, such as the entries of an index, are adjacent.
+func (p *rangePage) allocateBytes(byteCount int) []byte {
+	const maxSmallRowBytes, rowsPerAllocation = 128, 24
+	if byteCount > maxSmallRowBytes {
+		return make([]byte, 0, byteCount)
+	}
+	if byteCount > len(p.freeMemory) {
+		p.freeMemory = make([]byte, byteCount*min(max(p.query.Limit-len(p.rows), 1), rowsPerAllocation))
+	}
+	allocated := p.freeMemory[:0:byteCount]
+	p.freeMemory = p.freeMemory[byteCount:]
+	return allocated
 }
 
 // addRow takes empty data for a row that the scan has not loaded.
@@ -87,7 +103,7 @@ func (p *rangePage) addRow(rowKey, data []byte) (err error) {
 	if p.rows == nil {
 		p.rows = make([]api.Row, 0, min(max(p.query.Limit, 1), maxReservedRowCount))
 	}
-	row := append(append(make([]byte, 0, len(key)+len(value.Data)), key...), value.Data...)
+	row := append(append(p.allocateBytes(len(key)+len(value.Data)), key...), value.Data...)
 	p.rows = append(p.rows, api.Row{
 		Key: row[:len(key):len(key)], Value: row[len(key):], Version: value.Version, ExpiresAt: value.ExpiresAt,
 	})
@@ -115,6 +131,15 @@ func (p *rangePage) newSpan() span {
 	return keys
 }
 
+func (p *rangePage) scanDatabase(source database, keys span) error {
+	if buffer, isOnDisk := source.(*writeBuffer); isOnDisk && !p.query.Reverse {
+		if fieldCount := keys.countPrefixFields(); fieldCount > 0 {
+			return buffer.scanPrefix(keys, fieldCount, p)
+		}
+	}
+	return source.scan(keys, direction(p.query.Reverse), p.addRow)
+}
+
 // ReadRange implements storage.Store.
 func (s *Store) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
 	page := &rangePage{query: query}
@@ -122,7 +147,7 @@ func (s *Store) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte
 	err = s.useDatabase(func() error {
 		if !query.Spilled || s.spill == nil {
 			keys.maxStepCount = query.MaxStepCount
-			err := s.database.scan(keys, direction(query.Reverse), page.addRow)
+			err := page.scanDatabase(s.database, keys)
 			isStopped = errors.Is(err, storage.ErrStepLimit)
 			if isStopped {
 				return nil // It is no failure of the store.

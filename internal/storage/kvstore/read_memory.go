@@ -1,6 +1,8 @@
 package kvstore
 
 import (
+	"unsafe"
+
 	"github.com/tervola/quorate/internal/base/cpucache"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
@@ -23,23 +25,25 @@ type rowLookup struct {
 func (w *writeBuffer) readFromMemory(reads []rowLookup) error {
 	var tableBits uint64
 	for i := range reads {
-		tableBits |= getTableBit(reads[i].key)
+		tableBits |= getCacheBit(reads[i].key)
 	}
 	setBits(&w.cache.readTables, tableBits)
 	view := w.acquireView()
 	defer view.release()
 	state := view.getState()
-	w.prefetchSlots(view, reads)
+	var prefetches cpucache.Batch
+	w.prefetchSlots(&prefetches, view, reads)
 	if len(reads) > 1 {
-		w.prefetchRecords(view, reads)
+		w.prefetchRecords(&prefetches, view, reads)
 	}
 	var buffered [prefetchCount][]byte
 	for i := range reads {
 		read := &reads[i]
 		// The row of a deleted key is empty.
 		buffered[i], _, read.isRead = state.findValue(read.hash, read.key)
-		cpucache.PrefetchSlice(buffered[i][:min(len(buffered[i]), countNeededBytes(read.options))])
+		prefetches.AddBytes(buffered[i][:min(len(buffered[i]), countNeededBytes(read.options))])
 	}
+	prefetches.Flush()
 	for i := range reads {
 		if err := w.completeRead(&reads[i], buffered[i]); err != nil {
 			return err
@@ -57,32 +61,34 @@ func countNeededBytes(options storedvalue.ReadOptions) int {
 }
 
 // prefetchSlots starts the first load in each hash table.
-func (w *writeBuffer) prefetchSlots(view *bufferView, reads []rowLookup) {
+func (w *writeBuffer) prefetchSlots(prefetches *cpucache.Batch, view *bufferView, reads []rowLookup) {
 	filter := w.filter.complete.Load()
 	for i := range reads {
 		read := &reads[i]
 		for _, current := range view.listGenerations() {
-			current.index.prefetchSlot(read.hash)
+			current.index.prefetchSlot(prefetches, read.hash)
 		}
 		if filter != nil {
 			word, _ := filter.findBits(read.hash)
-			cpucache.Prefetch(word)
+			prefetches.AddLine(unsafe.Pointer(word))
 		}
-		w.cache.prefetchRow(read.hash, read.key)
+		w.cache.prefetchRow(prefetches, read.hash, read.key)
 	}
+	prefetches.Flush()
 }
 
 // prefetchRecords starts to load what the slots point to.
-func (w *writeBuffer) prefetchRecords(view *bufferView, reads []rowLookup) {
+func (w *writeBuffer) prefetchRecords(prefetches *cpucache.Batch, view *bufferView, reads []rowLookup) {
 	for i := range reads {
 		read, mayBeBuffered := &reads[i], false
 		for _, current := range view.listGenerations() {
-			mayBeBuffered = mayBeBuffered || current.index.prefetchRecord(&current.arena, read.hash)
+			mayBeBuffered = mayBeBuffered || current.index.prefetchRecord(prefetches, &current.arena, read.hash)
 		}
 		if !mayBeBuffered && w.filter.mayContain(read.hash, read.key) {
-			w.cache.prefetchEntry(read.hash, read.key, countNeededBytes(read.options))
+			w.cache.prefetchEntry(prefetches, read.hash, read.key, countNeededBytes(read.options))
 		}
 	}
+	prefetches.Flush()
 }
 
 // completeRead follows the search of the write buffer, which has set read.isRead if it has a record, and bufferedRow

@@ -3,6 +3,7 @@ package kvstore
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"sync"
 )
 
@@ -15,12 +16,33 @@ import (
 const (
 	runGrowthFactor   = 3
 	maxRunRecordCount = 128 << 10
+	// Until a table is scanned in a generation, that goroutine sorts each record only once, in runs of unscannedRunRecordCount.
+	unscannedRunRecordCount = 32 << 10
 )
 
 // sortedRange is the run of the records of a section from the end of the previous sortedRange up to endOffset.
 type sortedRange struct {
 	records   run
 	endOffset int
+	// abbreviations has the abbreviateKey of what follows commonPrefix in each key. A probe of a key would be two cache misses.
+	commonPrefix  []byte
+	abbreviations []uint64
+}
+
+// newSortedRange sorts records from startOffset on, of which there is at least one.
+func newSortedRange(source *arena, records []record, startOffset int) sortedRange {
+	sorted := source.sortRecords(records[startOffset:])
+	first, last, length := source.getKey(sorted[0]), source.getKey(sorted[len(sorted)-1]), 0
+	for length < len(first) && first[length] == last[length] {
+		length++
+	}
+	abbreviations := make([]uint64, 0, len(sorted))
+	for chunk := range source.iterateChunks(sorted, false) {
+		for _, r := range chunk {
+			abbreviations = append(abbreviations, abbreviateKey(source.getKey(r)[length:]))
+		}
+	}
+	return sortedRange{sorted, len(records), bytes.Clone(first[:length]), abbreviations}
 }
 
 // sectionOrder is an immutable list of runs, from old to new, that cover the first records of a section.
@@ -48,7 +70,7 @@ func (o sectionOrder) extendOrder(source *arena, records []record, keptCount int
 		}
 		o = earlier
 	}
-	return append(slices.Clip(o), sortedRange{source.sortRecords(records[o.getRecordCount():]), len(records)})
+	return append(slices.Clip(o), newSortedRange(source, records, o.getRecordCount()))
 }
 
 // truncateOrder returns the runs that cover no more than recordCount records.
@@ -66,6 +88,7 @@ type orderCache struct {
 	order sectionOrder
 	// sealedCount is 0 or the end of a run. Only mergeRuns replaces the runs up to there.
 	sealedCount int
+	isScanned   bool
 }
 
 // getOrder returns an order that covers records, which are the first records of the section. Its last run may cover later
@@ -73,6 +96,7 @@ type orderCache struct {
 func (c *orderCache) getOrder(source *arena, records []record) sectionOrder {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.isScanned = true
 	if c.order.getRecordCount() < len(records) {
 		c.order = c.order.extendOrder(source, records, c.sealedCount)
 	}
@@ -87,12 +111,19 @@ func (c *orderCache) getOrder(source *arena, records []record) sectionOrder {
 // returns the section's current records. It must not run concurrently with itself.
 func (c *orderCache) mergeRuns(source *arena, getRecords func() []record) {
 	c.mutex.Lock()
-	records := getRecords()
+	records, isScanned := getRecords(), c.isScanned
+	if !isScanned && len(records)-c.sealedCount < unscannedRunRecordCount {
+		c.mutex.Unlock()
+		return
+	}
 	sealed := c.order.truncateOrder(c.sealedCount)
 	c.order = c.order.extendOrder(source, records, len(records))
 	c.sealedCount = len(records)
 	replacedCount := len(c.order)
 	c.mutex.Unlock()
+	if !isScanned {
+		return
+	}
 
 	merged := sealed.extendOrder(source, records, 0)
 	c.mutex.Lock()
@@ -100,15 +131,27 @@ func (c *orderCache) mergeRuns(source *arena, getRecords func() []record) {
 	c.order = slices.Concat(merged, c.order[replacedCount:])
 }
 
-// selectSpan returns the records of a run that are in keys.
-func (a *arena) selectSpan(records run, keys span) run {
-	compareKey := func(r record, key []byte) int { return bytes.Compare(a.getKey(r), key) }
-	start, _ := slices.BinarySearchFunc(records, keys.lower, compareKey)
-	// Most spans have few records of a run, and each probe of a distant key is a cache miss.
-	maxCount := 0
-	for start+maxCount < len(records) && compareKey(records[start+maxCount], keys.upper) < 0 {
-		maxCount = 4*maxCount + 1
+// selectSpan returns the records that are in keys.
+func (s *sortedRange) selectSpan(source *arena, keys span) run {
+	start := s.findOffset(source, keys.lower)
+	return s.records[start:max(start, s.findOffset(source, keys.upper))]
+}
+
+// findOffset returns the offset of the first record at or above key.
+func (s *sortedRange) findOffset(source *arena, key []byte) int {
+	rest, hasPrefix := bytes.CutPrefix(key, s.commonPrefix)
+	if !hasPrefix && bytes.Compare(key, s.commonPrefix) < 0 {
+		return 0
+	} else if !hasPrefix {
+		return len(s.records)
 	}
-	count, _ := slices.BinarySearchFunc(records[start:min(start+maxCount, len(records))], keys.upper, compareKey)
-	return records[start : start+count]
+	abbreviation := abbreviateKey(rest)
+	start, isFound := slices.BinarySearch(s.abbreviations, abbreviation)
+	if !isFound || len(rest) <= abbreviatedBytes {
+		return start
+	}
+	count := sort.Search(len(s.records)-start, func(i int) bool {
+		return s.abbreviations[start+i] > abbreviation || bytes.Compare(source.getKey(s.records[start+i]), key) >= 0
+	})
+	return start + count
 }

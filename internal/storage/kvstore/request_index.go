@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/cpucache"
@@ -96,13 +97,15 @@ func (r *requestIndex) getOpenFilter() *requestFilter {
 
 // prefetchIDs starts the first loads of findCandidates.
 func (r *requestIndex) prefetchIDs(ids []api.RequestID) {
+	var prefetches cpucache.Batch
 	filters := *r.filters.Load()
 	for _, id := range ids {
 		hash := maphash.Comparable(r.seed, id)
 		for _, filter := range filters {
-			cpucache.Prefetch(filter.getBucket(hash))
+			prefetches.AddLine(unsafe.Pointer(filter.getBucket(hash)))
 		}
 	}
+	prefetches.Flush()
 }
 
 // findCandidates returns, in ascending order, disjoint spans that include every retained record of id.

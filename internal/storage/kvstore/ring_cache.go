@@ -22,7 +22,11 @@ const (
 
 // ringCache is a cache outside the Go heap that evicts the oldest entry. An update costs a sequential write and one
 // cache line of the index, which the caller can prefetch, and compares no key.
-type ringCache struct{ shards [ringShardCount]ringShard }
+type ringCache struct {
+	// prefetchedBuckets has the buckets of each shard, for use without its mutex, and apart from that cache line.
+	prefetchedBuckets [ringShardCount]atomic.Pointer[[]ringBucket]
+	shards            [ringShardCount]ringShard
+}
 
 // ringBucket is one cache line of an index. No two of its slots have the same tag, so a key has at most one entry:
 // an update replaces whichever entry has its tag. A free slot is 0.
@@ -38,9 +42,7 @@ type ringShard struct {
 	// end is the position of the next entry. The entries from end-len(ring) are intact. It starts above 0.
 	end                   uint64
 	byteCount, indexBytes int
-	// prefetchedBuckets is buckets, for use without mutex.
-	prefetchedBuckets atomic.Pointer[[]ringBucket]
-	_                 [cacheLineBytes]byte
+	_                     [cacheLineBytes]byte
 }
 
 // newRingCache gives the index one slot for every entryBytes of the cache.
@@ -54,10 +56,10 @@ func newRingCache(byteCount int64, entryBytes int) *ringCache {
 	return created
 }
 
-// getShard, getBucket and the tag use different bits of a hash.
-func (c *ringCache) getShard(hash uint64) *ringShard {
-	return &c.shards[hash>>ringTagBits%ringShardCount]
-}
+// getShardIndex, getBucket and the tag use different bits of a hash.
+func getShardIndex(hash uint64) uint64 { return hash >> ringTagBits % ringShardCount }
+
+func (c *ringCache) getShard(hash uint64) *ringShard { return &c.shards[getShardIndex(hash)] }
 
 func (s *ringShard) getBucket(hash uint64) *ringBucket {
 	return &s.buckets[scaleHash(hash, len(s.buckets))]
@@ -121,8 +123,11 @@ func (c *ringCache) setValue(hash uint64, key, value []byte, isCurrent func() bo
 	if isCurrent != nil && !isCurrent() {
 		return
 	}
-	if s.memory == nil && s.mapShard() != nil {
-		return
+	if s.memory == nil {
+		if s.mapShard() != nil {
+			return
+		}
+		c.prefetchedBuckets[getShardIndex(hash)].Store(new(s.buckets))
 	}
 	// A counter changes in every drain. Its copies would evict all other rows, so a small entry is replaced in place.
 	size, stored := getEntrySize(len(key), len(value)), []byte(nil)
@@ -158,7 +163,6 @@ func (s *ringShard) mapShard() (err error) {
 	s.buckets = castTable[ringBucket](s.memory[:s.indexBytes])
 	s.ring = s.memory[s.indexBytes:]
 	s.end = uint64(len(s.ring))
-	s.prefetchedBuckets.Store(new(s.buckets))
 	return nil
 }
 
@@ -174,15 +178,18 @@ func (c *ringCache) deleteKey(hash uint64) {
 	}
 }
 
-// prefetchBucket reads no bucket, so reset may have unmapped it.
-func (c *ringCache) prefetchBucket(hash uint64) {
-	if buckets := c.getShard(hash).prefetchedBuckets.Load(); buckets != nil {
-		cpucache.Prefetch(&(*buckets)[scaleHash(hash, len(*buckets))])
+// locateBucket returns nil, or an address that is only for a prefetch, because reset may have unmapped it.
+func (c *ringCache) locateBucket(hash uint64) *ringBucket {
+	if buckets := c.prefetchedBuckets[getShardIndex(hash)].Load(); buckets != nil {
+		return &(*buckets)[scaleHash(hash, len(*buckets))]
 	}
+	return nil
 }
 
+func (c *ringCache) prefetchBucket(hash uint64) { cpucache.Prefetch(c.locateBucket(hash)) }
+
 // prefetchEntry starts to load the first byteCount bytes of the entry with the tag of hash, if there is one.
-func (c *ringCache) prefetchEntry(hash uint64, byteCount int) (hasTag bool) {
+func (c *ringCache) prefetchEntry(prefetches *cpucache.Batch, hash uint64, byteCount int) (hasTag bool) {
 	s := c.getShard(hash)
 	s.mutex.Lock()
 	var stored []byte
@@ -190,7 +197,7 @@ func (c *ringCache) prefetchEntry(hash uint64, byteCount int) (hasTag bool) {
 		stored = s.findEntry(hash)
 	}
 	s.mutex.Unlock()
-	cpucache.PrefetchSlice(stored[:min(len(stored), byteCount)])
+	prefetches.AddBytes(stored[:min(len(stored), byteCount)])
 	return stored != nil
 }
 
@@ -200,7 +207,7 @@ func (c *ringCache) reset() {
 		s := &c.shards[i]
 		s.mutex.Lock()
 		if s.memory != nil {
-			s.prefetchedBuckets.Store(nil)
+			c.prefetchedBuckets[i].Store(nil)
 			unmapMemory(s.memory)
 			s.memory = nil
 			s.buckets = nil
