@@ -9,18 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/index"
 	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
-// Writes leave in any order, and some have more keys than maxUnsortedKeyCount. Keys differ before and after their prefixes.
+// Some writes outlast their eviction, and some have more keys than maxUnsortedKeyCount. Keys differ before and after their prefixes.
 func TestIndexKeysMatchTheWritesThatRemain(t *testing.T) {
 	const firstIndexTable, indexCount = 2, 3
 	for seed := range uint64(12) {
-		random, tested := rand.New(rand.NewPCG(seed, 0)), indexKeys{}
+		random, tested := rand.New(rand.NewPCG(seed, 0)), new(newIndexKeys())
 		drawKey := func() []byte {
-			return append(make([]byte, 6*random.IntN(4)), byte(random.IntN(3)), byte(random.IntN(20)))
+			field := [][]byte{nil, {0x10}, []byte("\x40a\x00"), []byte("\x40b\x00"), []byte("\x40longer than a prefix\x00")}[random.IntN(5)]
+			return slices.Concat(field, make([]byte, 6*random.IntN(4)), []byte{byte(random.IntN(3)), byte(random.IntN(20))})
 		}
 		var remaining []*pendingWrite
+		retainedCount := 0
 		for logIndex := uint64(1); logIndex <= 200; logIndex++ {
 			pending, keyCount := newPendingWrite(0), 1+random.IntN(8)
 			if seed < 2 && logIndex%90 == 0 {
@@ -31,16 +34,32 @@ func TestIndexKeysMatchTheWritesThatRemain(t *testing.T) {
 				table := api.TableID(firstIndexTable + random.IntN(indexCount))
 				pending.entry.Writes = append(pending.entry.Writes, logentry.Write{Table: table, IsIndexEntry: true, Key: drawKey()})
 			}
+			for _, write := range pending.entry.Writes {
+				pending.hashes = append(pending.hashes, hashSeed(seed).hashKey(write.Table, write.Key))
+			}
 			tested.addWrite(pending)
 			remaining = append(remaining, pending)
 			for len(remaining) > random.IntN(200) {
-				offset := random.IntN(len(remaining)) * random.IntN(2)
-				tested.removeWrite(remaining[offset])
+				offset := random.IntN(min(retainedCount+1, len(remaining)))
+				if offset < retainedCount {
+					tested.releaseWrite(remaining[offset])
+					retainedCount--
+				} else if random.IntN(3) == 0 {
+					tested.retainWrite(remaining[offset])
+					tested.evict(remaining[offset].Index)
+					retainedCount++
+					continue
+				} else {
+					tested.evict(remaining[offset].Index)
+				}
 				remaining = slices.Delete(remaining, offset, offset+1)
 			}
-			if random.IntN(10) == 0 {
+			for range random.IntN(10) / 9 * (1 + int(seed)) {
 				selector := keySelector{table: api.TableID(firstIndexTable + random.IntN(indexCount)), start: drawKey(), end: drawKey()}
-				if random.IntN(2) == 0 {
+				if length := index.MeasureFields(selector.start, 1); length > 0 && random.IntN(2) == 0 {
+					selector.start = selector.start[:length+random.IntN(2)]
+					selector.end = append(bytes.Clone(selector.start[:length]), index.AfterAllTags)
+				} else if random.IntN(2) == 0 {
 					selector.end = nil
 				}
 				checkIndexKeys(t, tested, remaining, selector)
@@ -49,7 +68,7 @@ func TestIndexKeysMatchTheWritesThatRemain(t *testing.T) {
 	}
 }
 
-func checkIndexKeys(t *testing.T, tested indexKeys, remaining []*pendingWrite, selector keySelector) {
+func checkIndexKeys(t *testing.T, tested *indexKeys, remaining []*pendingWrite, selector keySelector) {
 	var expected [][]byte
 	for _, pending := range remaining {
 		for _, write := range pending.entry.Writes {

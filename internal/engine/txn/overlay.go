@@ -39,7 +39,7 @@ type overlay struct {
 
 func newOverlay(maxBytes int) overlay {
 	return overlay{
-		links: newLinkTable(maxBytes), indexKeys: indexKeys{}, runKeyCount: sortedRunKeyCount, suspended: newSuspendedSet(),
+		links: newLinkTable(maxBytes), indexKeys: newIndexKeys(), runKeyCount: sortedRunKeyCount, suspended: newSuspendedSet(),
 	}
 }
 
@@ -61,16 +61,16 @@ type writeRecord struct {
 	pending *pendingWrite
 	index   uint64
 	// endLinkNumber follows the write's links.
-	endLinkNumber                 uint64
-	account                       *fairshare.Account
-	bytes, deleteCount            int32
-	isSuspendable, hasIndexWrites bool
+	endLinkNumber      uint64
+	account            *fairshare.Account
+	bytes, deleteCount int32
+	isSuspendable      bool
 }
 
 func newWriteRecord(pending *pendingWrite) writeRecord {
 	record := writeRecord{
 		pending: pending, index: pending.Index, account: pending.account, bytes: int32(pending.bytes),
-		isSuspendable: pending.HasKeyOrders(), hasIndexWrites: len(pending.listIndexWrites()) > 0,
+		isSuspendable: pending.HasKeyOrders(),
 	}
 	for i := range pending.entry.Writes {
 		if pending.entry.Writes[i].Delete {
@@ -128,7 +128,7 @@ func (o *overlay) add(pending *pendingWrite, idHash uint64, orders []commit.KeyO
 	record.endLinkNumber = o.links.nextNumber
 	o.writes.PushBack(record)
 	o.countWrite(&record, 1)
-	if record.hasIndexWrites {
+	if len(pending.listIndexWrites()) > 0 {
 		o.indexKeys.addWrite(pending)
 	}
 }
@@ -256,8 +256,10 @@ func (o *overlay) evict(appliedIndex, storedIndex uint64) {
 		switch pending := record.pending; {
 		case hasSuspended && pending.IsSuspended(): // releaseSuspended removes it.
 			o.links.retainLinks(linkNumber, record.endLinkNumber)
+			o.indexKeys.retainWrite(pending)
 		case record.index > appliedIndex && pending.State == commit.Aborted:
 			o.links.retainLinks(linkNumber, record.endLinkNumber)
+			o.indexKeys.retainWrite(pending)
 			o.pinned.PushBack(pending)
 		default:
 			o.remove(&record)
@@ -265,6 +267,7 @@ func (o *overlay) evict(appliedIndex, storedIndex uint64) {
 		linkNumber = record.endLinkNumber
 	}
 	o.links.expireLinks(linkNumber)
+	o.indexKeys.evict(storedIndex)
 	for o.pinned.Len() > 0 && o.pinned.Front().Index <= appliedIndex {
 		o.removeRetained(o.pinned.PopFront())
 	}
@@ -273,16 +276,14 @@ func (o *overlay) evict(appliedIndex, storedIndex uint64) {
 // removeRetained removes a write that evict has kept.
 func (o *overlay) removeRetained(pending *pendingWrite) {
 	o.links.releaseRetained(pending)
+	o.indexKeys.releaseWrite(pending)
 	o.remove(new(newWriteRecord(pending)))
 }
 
-// remove leaves the write's links to its caller.
+// remove leaves the write's links and index keys to its caller.
 func (o *overlay) remove(record *writeRecord) {
 	if o.links.hasRetained() && record.pending.State == commit.Committed {
 		o.supersedeOlder(record.pending)
-	}
-	if record.hasIndexWrites {
-		o.indexKeys.removeWrite(record.pending)
 	}
 	o.countWrite(record, -1)
 }

@@ -14,7 +14,7 @@ import (
 // is deferred, or at the maximum byte limit its page is short.
 const minSpareRows, spareRowBytes = 4, 64
 
-// countSpareRows counts only the deletes in the bounds of a QUERY, because each spare entry costs the read of a row.
+// countSpareRows counts only the keys in the bounds of a QUERY, because each spare entry costs the read of a row.
 func (s *Sequencer) countSpareRows(r *prefetchedRequest) int {
 	maxCount := r.ReplyByteLimit / spareRowBytes
 	if r.Kind == api.KindQuery {

@@ -21,6 +21,12 @@ func newKeyPrefix(key []byte) keyPrefix {
 	return keyPrefix{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
 }
 
+func (p keyPrefix) encode() (padded [16]byte) {
+	binary.BigEndian.PutUint64(padded[:], p[0])
+	binary.BigEndian.PutUint64(padded[8:], p[1])
+	return padded
+}
+
 func (p keyPrefix) isLess(other keyPrefix) bool {
 	return p[0] < other[0] || (p[0] == other[0] && p[1] < other[1])
 }
@@ -56,7 +62,7 @@ func (s sortedKeys) addWrites(writes []logentry.Write) {
 	}
 }
 
-// addWrite and removeWrites search once for a key that has a single write.
+// addWrite and removeWrite search once for a key that has a single write.
 func (s sortedKeys) addWrite(write *logentry.Write) {
 	key := tableKey{write.Table, write.Key}
 	if previous, isReplaced := s.tree.Set(newCountedKey(key, 1)); isReplaced {
@@ -66,9 +72,13 @@ func (s sortedKeys) addWrite(write *logentry.Write) {
 
 func (s sortedKeys) removeWrites(writes []logentry.Write) {
 	for i := range writes {
-		if previous, _ := s.tree.Delete(newCountedKey(tableKey{writes[i].Table, writes[i].Key}, 0)); previous.writeCount > 1 {
-			s.tree.Set(newCountedKey(previous.tableKey, previous.writeCount-1))
-		}
+		s.removeWrite(&writes[i])
+	}
+}
+
+func (s sortedKeys) removeWrite(write *logentry.Write) {
+	if previous, _ := s.tree.Delete(newCountedKey(tableKey{write.Table, write.Key}, 0)); previous.writeCount > 1 {
+		s.tree.Set(newCountedKey(previous.tableKey, previous.writeCount-1))
 	}
 }
 
