@@ -1,7 +1,8 @@
 // Package document reads and edits rows that hold JSON. Every function is pure.
 //
-// Package jsontext decides what is valid JSON. Everything else works on the validated text in place, so that untouched
-// fields keep their order, spacing and spelling, and no number passes through a float. See journal/documents.md.
+// Package jsontext decides what is valid JSON, and plain.go is its fast path. Everything else works on the validated text in
+// place, so that untouched fields keep their order, spacing and spelling, and no number passes through a float.
+// See journal/documents.md.
 package document
 
 import (
@@ -60,6 +61,13 @@ const maxSmallTextBytes = 16 << 10
 // Parse returns text as a Value, which shares its memory. It rejects invalid UTF-8, an unpaired surrogate, a duplicate
 // member name and nesting beyond MaxDepth. An error names a byte offset, and quotes at most one character of text.
 func Parse(text []byte) (Value, error) {
+	if value := findPlainValue(text); value != nil {
+		return value, nil
+	}
+	return parseFully(text)
+}
+
+func parseFully(text []byte) (Value, error) {
 	if exceedsMaxDepth(text) {
 		return nil, errTooDeep
 	}
@@ -206,6 +214,9 @@ func skipSpace(text []byte, offset int) int {
 
 // skipString returns the offset after the string whose opening quote is at start, or a larger one if it has no end.
 func skipString(text []byte, start int) int {
+	if end := findQuote(text, start+1); end >= 0 && text[end-1] != '\\' {
+		return end + 1
+	}
 	for end := start + 1; ; end++ {
 		length := bytes.IndexByte(text[end:], '"')
 		if length < 0 {
@@ -229,18 +240,7 @@ func skipValue(text []byte, start int) int {
 	case '"':
 		return skipString(text, start)
 	case '[', '{':
-		for i, depth := start, 0; ; i++ {
-			switch text[i] {
-			case '"':
-				i = skipString(text, i) - 1
-			case '[', '{':
-				depth++
-			case ']', '}':
-				if depth--; depth == 0 {
-					return i + 1
-				}
-			}
-		}
+		return skipContainer(text, start)
 	}
 	i := start
 	for i < len(text) && text[i] != ',' && text[i] != ']' && text[i] != '}' && !isSpace(text[i]) {

@@ -3,6 +3,8 @@ package document
 import (
 	"encoding/json"
 	"math/big"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -135,10 +137,46 @@ func TestSumKeepsDecimalsAndRejectsHugeTerms(t *testing.T) {
 	}
 }
 
+// Each text is a valid one with a few bytes changed.
+func TestPlainScannerAcceptsOnlyWhatTheFullParserAccepts(t *testing.T) {
+	const characters = "\"\"\\\\{}[]|:, \n\x00\x1f\x7f\x80\xc3\xed\xa0-+.0019eEuadDn/"
+	random, acceptedCount := rand.New(rand.NewPCG(1, 2)), 0
+	texts := []string{
+		`{"a":1,"b":{"a":[true,false,null],"c":-0.5e+10},"long name a":"\"]\\","long name d":"é\u00e9\ua800", "d" : [ ] }`,
+		`["text of more than two words {[|", {}, 10, 0, 1.0E1, "\\\\\"", {"a":{"a":0},"d":0,"\u0065":0}]`,
+		`{"a":0,"d":0,"e":0}`, `"\n"`, ` -10 `, strings.Repeat("[", MaxDepth) + "0,0" + strings.Repeat("]", MaxDepth),
+	}
+	for range 300_000 {
+		text := []byte(texts[random.IntN(len(texts))])
+		for range random.IntN(4) {
+			offset, character := random.IntN(len(text)), characters[random.IntN(len(characters))]
+			text = slices.Replace(text, offset, offset+random.IntN(2), []byte{character}[:random.IntN(2)]...)
+		}
+		if checkPlainValue(t, text) {
+			acceptedCount++
+		}
+	}
+	require.Greater(t, acceptedCount, 50_000)
+	require.Nil(t, findPlainValue([]byte(strings.Repeat("[", MaxDepth+1)+strings.Repeat("]", MaxDepth+1))))
+}
+
+func checkPlainValue(t *testing.T, text []byte) (isAccepted bool) {
+	expected, err := parseFully(text)
+	value := findPlainValue(text)
+	if value != nil && (err != nil || string(value) != string(expected)) {
+		t.Fatalf("the plain scanner accepts %q, for which the full parser has %q and error %v", text, expected, err)
+	}
+	if err == nil && skipValue(append(slices.Clone(expected), `,"]}",[]]}`...), 0) != len(expected) {
+		t.Fatalf("skipValue misses the end of %q", expected)
+	}
+	return value != nil
+}
+
 // FuzzParse checks the functions that trust Parse against encoding/json.
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(`{"a": [1, -2.5e3, {"b\\": "\"]"}], "c": null}`), "/a/2/b\\")
 	f.Fuzz(func(t *testing.T, text []byte, pointerText string) {
+		checkPlainValue(t, text)
 		value, err := ParseOperand(text)
 		pointer, pointerErr := ParsePointer(pointerText)
 		if err != nil || pointerErr != nil {

@@ -62,7 +62,8 @@ func (d *Definition) parseFields(fields []string) error {
 // AppendEntries appends the distinct entries of the row with rowKey and value, in the order of their keys. If the index
 // rejects the row, it appends none, and the error quotes nothing of the row.
 func (d *Definition) AppendEntries(entries []Entry, rowKey []byte, value document.Value) ([]Entry, error) {
-	return d.AppendFieldEntries(entries, rowKey, d.LookupFields(&Row{value: value}))
+	fields := d.LookupFields(&Row{value: value})
+	return d.AppendFieldEntries(entries, new([]byte), rowKey, &fields)
 }
 
 // Fields holds the text of each field of one index in one row, with the whole array of a field with *. The entries of a row
@@ -82,10 +83,12 @@ func (d *Definition) LookupFields(row *Row) (fields Fields) {
 	return fields
 }
 
-// AppendFieldEntries is AppendEntries for a result of LookupFields.
-func (d *Definition) AppendFieldEntries(entries []Entry, rowKey []byte, fields Fields) ([]Entry, error) {
+// AppendFieldEntries is AppendEntries for a result of LookupFields. The entries that fit take their bytes from the front of
+// *memory, and the others are allocated.
+func (d *Definition) AppendFieldEntries(entries []Entry, memory *[]byte, rowKey []byte, fields *Fields) ([]Entry, error) {
 	start := len(entries)
-	entries, err := d.appendUnsorted(entries, rowKey, fields[:len(d.pointers)])
+	var changedFields Fields
+	entries, err := d.appendUnsorted(entries, memory, rowKey, append(changedFields[:0], fields[:len(d.pointers)]...))
 	if err != nil {
 		return entries[:start], fmt.Errorf("index %q rejects the value: %w", d.Name, err)
 	}
@@ -94,9 +97,9 @@ func (d *Definition) AppendFieldEntries(entries []Entry, rowKey []byte, fields F
 	return entries[:start+len(distinct)], nil
 }
 
-func (d *Definition) appendUnsorted(entries []Entry, rowKey []byte, fields []document.Value) ([]Entry, error) {
+func (d *Definition) appendUnsorted(entries []Entry, memory *[]byte, rowKey []byte, fields []document.Value) ([]Entry, error) {
 	if d.arrayField < 0 {
-		entry, err := d.encodeEntry(rowKey, fields)
+		entry, err := d.encodeEntry(memory, rowKey, fields)
 		return append(entries, entry), err
 	}
 	array := fields[d.arrayField]
@@ -108,7 +111,7 @@ func (d *Definition) appendUnsorted(entries []Entry, rowKey []byte, fields []doc
 	elementCount, byteCount := 0, 0
 	for element := range array.Elements() {
 		fields[d.arrayField], _ = element.Lookup(d.elementPointer)
-		entry, err := d.encodeEntry(rowKey, fields)
+		entry, err := d.encodeEntry(memory, rowKey, fields)
 		if err != nil {
 			return entries, err
 		}
@@ -122,7 +125,7 @@ func (d *Definition) appendUnsorted(entries []Entry, rowKey []byte, fields []doc
 	return entries, nil
 }
 
-func (d *Definition) encodeEntry(rowKey []byte, fields []document.Value) (_ Entry, err error) {
+func (d *Definition) encodeEntry(memory *[]byte, rowKey []byte, fields []document.Value) (_ Entry, err error) {
 	var scratch [128]byte
 	key, isUnique := scratch[:0], d.IsUnique
 	for i, field := range fields {
@@ -131,7 +134,13 @@ func (d *Definition) encodeEntry(rowKey []byte, fields []document.Value) (_ Entr
 		}
 		isUnique = isUnique && field.GetKind() != document.KindNull
 	}
-	encoded := slices.Concat(key, []byte{rowKeyTag}, rowKey)
+	var encoded []byte
+	if size := len(key) + 1 + len(rowKey); size <= len(*memory) {
+		encoded, *memory = (*memory)[:0:size], (*memory)[size:]
+	} else {
+		encoded = make([]byte, 0, size)
+	}
+	encoded = append(append(append(encoded, key...), rowKeyTag), rowKey...)
 	if isUnique {
 		return Entry{Key: encoded[:len(key):len(key)], Value: encoded[len(key):]}, nil
 	}

@@ -67,7 +67,7 @@ func (c *Codec) ReplaceUndecodable(operations []api.Operation) {
 		if !IsCompressed(operations[i].Value) {
 			continue
 		}
-		value, err := c.decodeInto(*buffer, operations[i].Value)
+		value, err := c.DecodeInto(*buffer, operations[i].Value)
 		if err != nil {
 			operations[i].Value = refusedForm
 		} else {

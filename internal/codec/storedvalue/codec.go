@@ -134,9 +134,10 @@ func (c *Codec) EncodeRow(tableName, value []byte) []byte {
 }
 
 // Decode returns the value that stored represents. An error is permanent if its code is api.CodeErr.
-func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) { return c.decodeInto(nil, stored) }
+func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) { return c.DecodeInto(nil, stored) }
 
-func (c *Codec) decodeInto(output, stored []byte) ([]byte, *api.Error) {
+// DecodeInto is Decode that uses the capacity of output for a compressed value, if that suffices.
+func (c *Codec) DecodeInto(output, stored []byte) ([]byte, *api.Error) {
 	if !IsCompressed(stored) {
 		return stored, nil
 	}
@@ -162,14 +163,14 @@ func (c *Codec) DecodeResponse(response *api.Response) { c.DecodeResponseInto(ni
 // DecodeResponseInto is DecodeResponse that stores response.Value, or the values of its rows, in output as far as they fit.
 func (c *Codec) DecodeResponseInto(output []byte, response *api.Response) {
 	var err *api.Error
-	response.Value, err = c.decodeInto(output, response.Value)
+	response.Value, err = c.DecodeInto(output, response.Value)
 	for i := 0; err == nil && i < len(response.Rows); i++ {
 		row := &response.Rows[i]
 		var rowOutput []byte
 		if byteCount := GetSize(row.Value) + decoderSlackBytes; byteCount <= len(output) {
 			rowOutput, output = output[:byteCount], output[byteCount:]
 		}
-		if row.Value, err = c.decodeInto(rowOutput, row.Value); err != nil {
+		if row.Value, err = c.DecodeInto(rowOutput, row.Value); err != nil {
 			err = api.Errorf(err.Code, "key %.1024q: %s", row.Key, err.Message)
 		}
 	}

@@ -37,6 +37,7 @@ func (o *overlay) warmRequests(requests []prefetchedRequest, offset int) {
 		for i := range min(len(r.keys), maxPreparedOperations) {
 			cpucache.PrefetchForWrite(o.links.getBucket(r.keys[i].Hash))
 			cpucache.Prefetch(unsafe.SliceData(r.keys[i].Value.Data)) // A counter, or the header with a value's size.
+			r.keys[i].PrefetchEdit()
 		}
 		operations := r.transaction.ListEvaluatedOperations()
 		for i := range min(len(operations), maxPreparedOperations) {
@@ -46,13 +47,27 @@ func (o *overlay) warmRequests(requests []prefetchedRequest, offset int) {
 			cpucache.Prefetch(unsafe.SliceData(r.Key))
 		}
 		if r.pending != nil && cap(r.pending.entry.Writes) > len(r.pending.firstWrite) {
-			cpucache.PrefetchSliceForWrite(r.pending.entry.Writes)
+			cpucache.PrefetchSliceForWrite(r.pending.entry.Writes[:cap(r.pending.entry.Writes)])
+			cpucache.PrefetchSliceForWrite(r.pending.hashes)
 		}
 	}
 	if r := findReadyRequest(requests, offset+stageDistance); r != nil {
 		for i := range min(len(r.keys), maxPreparedOperations) {
 			cpucache.Prefetch(o.links.findNewest(r.keys[i].Hash))
 		}
+		if r.transaction.HasDocuments() {
+			o.warmEdits(r)
+		}
+	}
+}
+
+func (o *overlay) warmEdits(r *prefetchedRequest) {
+	for i := range min(len(r.keys), maxPreparedOperations) {
+		r.keys[i].PrefetchEditResults()
+	}
+	hashes := r.pending.hashes[:cap(r.pending.hashes)]
+	for i := len(r.pending.hashes); i < min(len(hashes), maxPreparedOperations); i++ {
+		cpucache.PrefetchForWrite(o.links.getBucket(hashes[i]))
 	}
 }
 

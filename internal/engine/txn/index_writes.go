@@ -113,10 +113,19 @@ func (s *Sequencer) refreshOwner(read storage.RowRead) storedvalue.Value {
 	return key.Value
 }
 
-// reserveIndexWrites makes the allocations of the evaluation and of linkIndexWrites, outside the sequencer.
+// reserveIndexWrites makes the allocations of the evaluation and of linkIndexWrites, outside the sequencer. It leaves the
+// hashes of the first changes beyond the length of pending.hashes, where only warmEdits reads them.
 func (r *prefetchedRequest) reserveIndexWrites() {
-	if count := r.transaction.CountIndexChanges(); count > 0 {
-		r.pending.entry.Writes, r.pending.hashes = slices.Grow(r.pending.entry.Writes, count), slices.Grow(r.pending.hashes, count)
+	count := r.transaction.CountIndexChanges()
+	if count == 0 {
+		return
+	}
+	r.pending.entry.Writes, r.pending.hashes = slices.Grow(r.pending.entry.Writes, count), slices.Grow(r.pending.hashes, count)
+	hashes := r.pending.hashes
+	for table, key := range r.transaction.IterateIndexChanges {
+		if hashes = append(hashes, r.batch.catalog.seed.hashKey(table, key)); len(hashes) >= maxPreparedOperations {
+			break
+		}
 	}
 }
 

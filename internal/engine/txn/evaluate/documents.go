@@ -46,6 +46,8 @@ type edit struct {
 	indexes   *IndexSet
 	changes   []indexChange
 	rejection error
+	// changeMemory holds the keys and values of changes.
+	changeMemory []byte
 	// changeBytes is what changes count toward api.MaxIndexChangeBytes.
 	changeBytes int
 	// owners has the stored row of each of changes that is unique, unless needsOwners is set.
@@ -112,7 +114,7 @@ func (t *Transaction) ComputeEdits(
 			}
 			if indexes := t.getFirstKey(i).indexes; !key.edit.isValid(row, indexes, remainingWork) {
 				work := document.Work{Limit: min(workLimit-spentWork, remainingWork), Meter: meter}
-				computed := computeEdit(editCodec{codec, rows.GetTextCache()}, operation, row, indexes, &work)
+				computed := computeEdit(editCodec{Codec: codec, cache: rows.GetTextCache()}, operation, row, indexes, &work)
 				spentWork += min(work.Spent, work.Limit)
 				if computed == nil || (computed.work <= remainingWork && (work.Spent > work.Limit || row.OmittedBytes > 0)) {
 					return spentWork, false
@@ -172,6 +174,8 @@ func computeEdit(
 ) *edit {
 	result := &edit{isFound: row.Found, input: row.Data, omittedBytes: row.OmittedBytes, indexes: indexes}
 	usedBytes := work.GetUsedBytes()
+	codec.scratch = scratchPool.Get().(*editScratch)
+	defer codec.scratch.release()
 	err := result.applyOperation(codec, operation, work)
 	if errors.Is(err, document.ErrMemoryLimit) {
 		return nil
@@ -180,6 +184,7 @@ func computeEdit(
 	if err != nil || result.rejection != nil {
 		result.changes, result.changeBytes, result.needsOwners = nil, 0, false
 	}
+	result.changes, result.changeMemory = copyChanges(result.changes)
 	result.work, result.heldBytes = work.Spent, result.countHeldBytes()
 	if result.panicError, _ = errors.AsType[*PanicError](err); result.panicError != nil {
 		result.conflict = NewPanicConflict(result.panicError)
@@ -232,7 +237,7 @@ func (e *edit) applyOperation(codec editCodec, operation *api.Operation, work *d
 	}
 	oldDocument, oldText, err := e.parseInput(codec)
 	if operation.Kind == api.OpPut && changesIndexes { // Its rejection precedes its conditions.
-		if err := e.computeChanges(operation, oldDocument, newDocument, work); err != nil || e.rejection != nil {
+		if err := e.computeChanges(codec.scratch, operation, oldDocument, newDocument, work); err != nil || e.rejection != nil {
 			return err
 		}
 		changesIndexes = false
@@ -251,7 +256,7 @@ func (e *edit) applyOperation(codec editCodec, operation *api.Operation, work *d
 		}
 	}
 	if changesIndexes {
-		return e.computeChanges(operation, oldDocument, newDocument, work)
+		return e.computeChanges(codec.scratch, operation, oldDocument, newDocument, work)
 	}
 	return nil
 }
@@ -264,7 +269,7 @@ func (e *edit) parseInput(codec editCodec) (_ document.Value, text []byte, _ err
 	if text := codec.cache.findText(e.input); text != nil {
 		return bytes.TrimSpace(text), text, nil
 	}
-	text, decodeErr := codec.Decode(e.input)
+	text, decodeErr := codec.DecodeInto(codec.scratch.oldText[:], e.input)
 	parsed, err := document.Parse(text)
 	if bytes.HasPrefix(text, []byte("\ufeff")) {
 		return nil, nil, errByteOrderMark

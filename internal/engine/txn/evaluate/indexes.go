@@ -68,18 +68,20 @@ func (t *Transaction) SetIndexes(getIndexes func(api.TableID) *IndexSet, mayHave
 	}
 }
 
-// computeChanges sets e.changes, or e.rejection. Each document is nil if its row is absent or no JSON.
-func (e *edit) computeChanges(operation *api.Operation, oldDocument, newDocument document.Value, work *document.Work) error {
-	var oldMembers, newMembers [8]document.Value
+// computeChanges sets e.changes, which refers to scratch, or e.rejection. Each document is nil if its row is absent or no JSON.
+func (e *edit) computeChanges(
+	scratch *editScratch, operation *api.Operation, oldDocument, newDocument document.Value, work *document.Work,
+) error {
+	arrays, keyBytes := &scratch.referring, scratch.keyBytes[:]
 	var oldRow, newRow index.Row
 	if oldDocument != nil {
-		oldRow = index.NewRow(oldDocument, e.indexes.memberNames, oldMembers[:])
+		oldRow = index.NewRow(oldDocument, e.indexes.memberNames, arrays.oldMembers[:])
 	}
 	if newDocument != nil {
-		newRow = index.NewRow(newDocument, e.indexes.memberNames, newMembers[:])
+		newRow = index.NewRow(newDocument, e.indexes.memberNames, arrays.newMembers[:])
 	}
-	var oldArray, newArray [8]index.Entry
-	removed, added := oldArray[:0], newArray[:0]
+	removed, added := arrays.removed[:0], arrays.added[:0]
+	e.changes = arrays.changes[:0]
 	for _, definition := range e.indexes.Definitions {
 		if err := work.Spend((len(oldDocument) + len(newDocument)) * len(definition.Fields) / fieldsPerWorkUnit); err != nil {
 			return err
@@ -95,12 +97,12 @@ func (e *edit) computeChanges(operation *api.Operation, oldDocument, newDocument
 		isUnchanged := oldFields.IsEqual(&newFields)
 		// Whether a put is rejected must not depend on the old row, which a build may have yet to reject.
 		if newDocument != nil && (!isUnchanged || operation.Kind == api.OpPut) {
-			if added, e.rejection = definition.AppendFieldEntries(added, operation.Key, newFields); e.rejection != nil {
+			if added, e.rejection = definition.AppendFieldEntries(added, &keyBytes, operation.Key, &newFields); e.rejection != nil {
 				return nil
 			}
 		}
 		if oldDocument != nil && !isUnchanged {
-			removed, _ = definition.AppendFieldEntries(removed, operation.Key, oldFields) // A rejected row has none.
+			removed, _ = definition.AppendFieldEntries(removed, &keyBytes, operation.Key, &oldFields) // A rejected row has none.
 		}
 		if err := chargeEntries(work.Meter, definition, removed, added); err != nil {
 			return err
@@ -111,9 +113,6 @@ func (e *edit) computeChanges(operation *api.Operation, oldDocument, newDocument
 		if err := work.Spend(e.appendDifference(definition, removed, added)); err != nil {
 			return err
 		}
-	}
-	if cap(e.changes) > 2*len(e.changes)+len(newArray) { // Most entries of an array are unchanged.
-		e.changes = slices.Clone(e.changes)
 	}
 	return nil
 }
@@ -192,7 +191,8 @@ func (e *edit) findNewDocument(codec editCodec, operation *api.Operation, work *
 		if err := work.Spend(rowWorkFactor * storedvalue.GetSize(operation.Value)); err != nil {
 			return nil, err
 		}
-		text, _ := codec.Decode(operation.Value) // The sequencer refuses a value whose dictionary it lacks.
+		// The sequencer refuses a value whose dictionary it lacks.
+		text, _ := codec.DecodeInto(codec.scratch.newText[:], operation.Value)
 		value, err := document.Parse(text)
 		if err != nil {
 			e.rejection = fmt.Errorf("the table has an index, but the value is not JSON: %w", err)
@@ -211,6 +211,17 @@ func (t *Transaction) CountIndexChanges() (count int) {
 		}
 	}
 	return count
+}
+
+// IterateIndexChanges yields the tables and keys of those writes.
+func (t *Transaction) IterateIndexChanges(yield func(api.TableID, []byte) bool) {
+	for i := 0; t.hasDocuments && i < len(t.keys); i++ {
+		for offset := 0; t.keys[i].edit != nil && offset < len(t.keys[i].edit.changes); offset++ {
+			if change := &t.keys[i].edit.changes[offset]; !yield(change.definition.Table, change.Key) {
+				return
+			}
+		}
+	}
 }
 
 // CountIndexChangeBytes returns the size of those writes, at most.

@@ -12,7 +12,8 @@ type TextCache struct {
 // editCodec is what an edit uses to convert rows.
 type editCodec struct {
 	*storedvalue.Codec
-	cache *TextCache
+	cache   *TextCache
+	scratch *editScratch
 }
 
 // findOffset compares addresses, because a stored form is immutable, and the cache keeps its memory from being reused.
