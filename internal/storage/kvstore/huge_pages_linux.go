@@ -9,7 +9,8 @@ import (
 )
 
 // populateStepBytes bounds how long one system call holds the lock of the address space, which Go needs to grow its heap.
-const populateStepBytes = 8 << 20
+// A table gets one goroutine for each bytesPerPopulator, because a small one is not worth the cores of a busy leader.
+const populateStepBytes, bytesPerPopulator = 2 << 20, 256 << 20
 
 // populateHugePages makes memory resident in huge pages, as far as the kernel can. In a system call, a slow page fault
 // does not delay the start of a garbage collection, as a write to the page would.
@@ -18,7 +19,7 @@ func populateHugePages(memory []byte) {
 		return
 	}
 	var workers errgroup.Group
-	workers.SetLimit(max(runtime.GOMAXPROCS(0)/processorsPerScanner, 1))
+	workers.SetLimit(max(min(runtime.GOMAXPROCS(0)/processorsPerScanner, len(memory)/bytesPerPopulator), 1))
 	for part := range slices.Chunk(memory, populateStepBytes) {
 		workers.Go(func() error { return unix.Madvise(part, unix.MADV_POPULATE_WRITE) })
 	}

@@ -85,6 +85,10 @@ func (x *keyIndex) reserveKeys(keyCount int) {
 		return
 	}
 	table := make(indexTable, 1<<bits.Len(uint(slotCount-1)))
+	// New pages of the heap are unwritten, and a search would read them first. mapTable says what that costs.
+	for i := 0; i < len(table); i += pageBytes / int(unsafe.Sizeof(table[0])) {
+		table[i] = 0
+	}
 	for _, slot := range current {
 		if slot == 0 {
 			continue

@@ -39,6 +39,8 @@ type ringShard struct {
 	memory  []byte
 	buckets []ringBucket
 	ring    []byte
+	// writtenPages has a bit for each page of buckets. The others are not read, for the reason that mapTable gives.
+	writtenPages []uint64
 	// end is the position of the next entry. The entries from end-len(ring) are intact. It starts above 0.
 	end                   uint64
 	byteCount, indexBytes int
@@ -65,10 +67,18 @@ func (s *ringShard) getBucket(hash uint64) *ringBucket {
 	return &s.buckets[scaleHash(hash, len(s.buckets))]
 }
 
+// findPageBit returns the bit in writtenPages for the bucket of hash.
+func (s *ringShard) findPageBit(hash uint64) (word *uint64, mask uint64) {
+	page := scaleHash(hash, len(s.buckets)) / (pageBytes / cacheLineBytes)
+	return &s.writtenPages[page/64], 1 << (page % 64)
+}
+
 // findSlot returns the slot with the tag of hash, or else the one with the oldest entry.
 func (s *ringShard) findSlot(hash uint64) (slot *uint64, hasTag bool) {
-	bucket := s.getBucket(hash)
-	oldest := 0
+	bucket, oldest := s.getBucket(hash), 0
+	if word, mask := s.findPageBit(hash); *word&mask == 0 {
+		return &bucket[0], false
+	}
 	for i, current := range bucket {
 		if current != 0 && (current^hash)&ringTagMask == 0 {
 			return &bucket[i], true
@@ -83,8 +93,11 @@ func (s *ringShard) findSlot(hash uint64) (slot *uint64, hasTag bool) {
 // findEntry returns the ring from the entry with the tag of hash on, or nil.
 func (s *ringShard) findEntry(hash uint64) []byte {
 	slot, hasTag := s.findSlot(hash)
+	if !hasTag {
+		return nil
+	}
 	position := *slot >> ringTagBits * ringHeaderBytes
-	if !hasTag || position+uint64(len(s.ring)) < s.end {
+	if position+uint64(len(s.ring)) < s.end {
 		return nil
 	}
 	return s.ring[position%uint64(len(s.ring)):]
@@ -152,6 +165,8 @@ func (s *ringShard) appendEntry(hash, size uint64) []byte {
 	}
 	slot, _ := s.findSlot(hash)
 	*slot = s.end/ringHeaderBytes<<ringTagBits | hash&ringTagMask
+	word, mask := s.findPageBit(hash)
+	*word |= mask
 	s.end += size
 	return s.ring[offset:]
 }
@@ -162,6 +177,7 @@ func (s *ringShard) mapShard() (err error) {
 	}
 	s.buckets = castTable[ringBucket](s.memory[:s.indexBytes])
 	s.ring = s.memory[s.indexBytes:]
+	s.writtenPages = make([]uint64, s.indexBytes/pageBytes/64+1)
 	s.end = uint64(len(s.ring))
 	return nil
 }
