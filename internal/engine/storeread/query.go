@@ -150,6 +150,14 @@ func (p *Page) readTargets(source storage.RowReader, table api.TableID, request 
 	return nil
 }
 
+// Truncate returns the first entries of p, up to maxCount, and the api.Response.Next that follows them.
+func (p *Page) Truncate(request *api.Request, maxCount int) (entries []api.Row, next []byte) {
+	if len(p.Rows) <= maxCount {
+		return p.Rows, p.Next
+	}
+	return p.Rows[:maxCount], findNext(request, p.Rows, maxCount)
+}
+
 func getPageByteLimit(request *api.Request) int {
 	if request.ReplyByteLimit == 0 {
 		return api.MaxRangeBytes

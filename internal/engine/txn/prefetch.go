@@ -150,7 +150,7 @@ func (s *Sequencer) startJob(job *readJob, onEnd func()) {
 func (s *Sequencer) runReads(requests []*prefetchedRequest, done func()) {
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
-		unixMillis: s.PassedMillis, speculator: s.getSpeculator(),
+		unixMillis: s.PassedMillis, speculator: s.getSpeculator(), seed: s.seed,
 	}
 	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(requests) }, func() {
 		for i, memory := range reader.memory {

@@ -20,6 +20,7 @@ type prefetcher struct {
 	store         storage.Store
 	awaitedTables *awaitedTableReader
 	speculator
+	seed       hashSeed
 	isSpilled  bool
 	unixMillis int64
 	// memory is nil, or has the result of holdDocuments for each request.
@@ -116,6 +117,8 @@ func (p *prefetcher) readPage(r *prefetchedRequest) (err error) {
 	}
 	if r.requiredByteLimit > 0 {
 		r.page = storeread.Page{}
+	} else if r.Kind == api.KindQuery && err == nil {
+		r.storedAnswer = newStoredAnswer(r, p.seed)
 	}
 	return err
 }

@@ -60,22 +60,23 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 		response.Version = key.Value.Version
 		response.ExpiresAt = key.Value.ExpiresAt
 	case api.KindRange:
-		response.Rows, response.Next = s.mergeRange(r, t.ID)
+		response.Rows, response.Next = s.mergeRange(r, s.selectWrittenKeys(r, t.ID))
 	default:
 		if err := s.readQuery(r, t, &response); err != nil {
 			return err
 		}
 	}
-	r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &response)
+	if r.Kind != api.KindQuery {
+		r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &response)
+	}
 	if r.requiredByteLimit == 0 {
 		s.tracker.AddRead(s.caller, &response, s.dependencies)
 	}
 	return nil
 }
 
-// mergeRange applies the overlay to the span that the prefetch covered, until the page reaches the request's
-// limit or api.MaxRangeBytes. The read depends on the newest write to each key up to its cursor.
-func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []api.Row, next []byte) {
+// selectWrittenKeys returns the overlay's first keys in the span that the prefetch covered.
+func (s *Sequencer) selectWrittenKeys(r *prefetchedRequest, table api.TableID) keySelector {
 	selector := keySelector{table: table, start: r.Key, end: r.End, isReverse: r.Reverse}
 	selector.limit = forward.GetRowLimit(r.Request) + r.spareCount + 1
 	if len(r.page.Next) > 0 && r.Reverse {
@@ -89,7 +90,13 @@ func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []
 		s.overlay.selectRowKeys(&selector)
 	}
 	selector.compactKeys()
-	stored, written := r.page.Rows, selector.keys
+	return selector
+}
+
+// mergeRange applies a result of selectWrittenKeys to the prefetched rows, until the page reaches the request's limit or
+// api.MaxRangeBytes. The read depends on the newest write to each key up to its cursor.
+func (s *Sequencer) mergeRange(r *prefetchedRequest, selector keySelector) (page []api.Row, next []byte) {
+	table, stored, written := selector.table, r.page.Rows, selector.keys
 	// If the selection is truncated, the page must end before its last key.
 	isTruncated := len(written) == selector.limit
 	page = make([]api.Row, 0, min(r.Limit, len(stored)+len(written)))

@@ -93,6 +93,8 @@ type query struct {
 	// spareCount allows for the rows that unapplied deletes may remove from page.
 	spareCount int
 	page       storeread.Page
+	// storedAnswer may be nil.
+	storedAnswer *storedAnswer
 	// mergedIndex and isAborted describe Request.Position.
 	mergedIndex uint64
 	isAborted   bool
