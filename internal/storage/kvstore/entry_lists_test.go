@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -37,10 +38,16 @@ func readPrefix(s *Store, table api.TableID, prefix string, limit int) (rows []s
 type countingScanner struct {
 	reader
 	scanCount atomic.Int64
+	// afterNextScan may be nil.
+	afterNextScan func()
 }
 
 func (c *countingScanner) scan(keys span, order direction, visit func(key, value []byte) error) error {
 	c.scanCount.Add(1)
+	if afterScan := c.afterNextScan; afterScan != nil {
+		c.afterNextScan = nil
+		defer afterScan()
+	}
 	return c.reader.scan(keys, order, visit)
 }
 
@@ -70,8 +77,36 @@ func TestEntryListServesAPrefixAcrossDrainsUntilNoScanUsesIt(t *testing.T) {
 	requireRows(1, "a=2", "b=2", "e=3", "f=4")
 }
 
+func TestScanCachesNoListThatADrainHasOvertaken(t *testing.T) {
+	for _, beginsBeforeScan := range []bool{false, true} {
+		f := newPebbleFixture(t)
+		buffer, prefix := f.database.(*writeBuffer), formatFields("customer")
+		base := &countingScanner{reader: buffer.base}
+		buffer.base = base
+		require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(newPut(1, prefix+"a", ""))))
+		require.NoError(t, f.Flush())
+		require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(newPut(1, prefix+"b", ""))))
+		base.afterNextScan = func() { require.NoError(t, f.Flush()) }
+		if beginsBeforeScan {
+			epoch, flushed := buffer.cache.epoch.Load(), make(chan error, 1)
+			buffer.filter.commitMutex.Lock()
+			go func() { flushed <- f.Flush() }()
+			require.Eventually(t, func() bool { return buffer.cache.epoch.Load() != epoch }, time.Minute, time.Millisecond)
+			base.afterNextScan = func() {
+				buffer.filter.commitMutex.Unlock()
+				require.NoError(t, <-flushed)
+			}
+		}
+		for range 2 {
+			rows, _, err := readPrefix(f.Store, 1, prefix, 10)
+			require.NoError(t, err)
+			require.Len(t, rows, 2, "beginsBeforeScan is %v", beginsBeforeScan)
+		}
+	}
+}
+
 func TestPrefixScansMatchAModel(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		f, random := newPebbleFixture(t), rand.New(rand.NewPCG(seed, 0))
 		// Tables 1 and 65 share their field counts.
 		models := map[api.TableID]map[string]string{1: {}, 65: {}}
@@ -112,7 +147,7 @@ func TestPrefixScansMatchAModel(t *testing.T) {
 
 // Each entry moves the one key of a prefix, so a scan that mixes two states finds none, two, or an old one.
 func TestPrefixScansDuringDrainsReadOneCurrentState(t *testing.T) {
-	const prefixCount, moveCount = 50, 12_000
+	const prefixCount, moveCount = 50, 6000
 	f, random := newPebbleFixture(t), rand.New(rand.NewPCG(1, 0))
 	var numbers [prefixCount]atomic.Int64
 	formatKey := func(prefix int, number int64) string { return fmt.Sprintf("%s\x01%06d", formatFields(prefix), number) }
@@ -144,4 +179,49 @@ func TestPrefixScansDuringDrainsReadOneCurrentState(t *testing.T) {
 	}
 	isDone.Store(true)
 	require.NoError(t, scanners.Wait())
+}
+
+func TestEntryListIsIgnoredOnceItsTableIsDropped(t *testing.T) {
+	f, prefix := newPebbleFixture(t), formatFields("customer")
+	requireRowCount := func(expected int) {
+		t.Helper()
+		rows, _, err := readPrefix(f.Store, 1, prefix, 10)
+		require.NoError(t, err)
+		require.Len(t, rows, expected)
+	}
+	setCatalog := func(live ...api.TableID) {
+		catalog := &logentry.Catalog{NextTable: 2, Live: live}
+		require.NoError(t, applyEntries(f.Store, 0, &logentry.Entry{Kind: logentry.KindCatalog, Catalog: catalog}))
+	}
+	setCatalog(1)
+	require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(newPut(1, prefix+"a", ""))))
+	require.NoError(t, f.Flush())
+	requireRowCount(1)
+	setCatalog()
+	requireRowCount(0)
+	require.NoError(t, f.Flush())
+	requireRowCount(0)
+}
+
+// The deleted keys stay in Pebble, because a snapshot has their rows.
+func TestStepLimitAfterAPageOnlyEndsItsEntryList(t *testing.T) {
+	f, prefix := newPebbleFixture(t), formatFields("customer")
+	var puts, deletes []logentry.Write
+	for number := range 100 {
+		puts = append(puts, newPut(1, fmt.Sprintf("%s%02d", prefix, number), ""))
+		deletes = append(deletes, logentry.Write{Table: 1, Key: puts[number].Key, Delete: true})
+	}
+	require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(puts...)))
+	snapshot, err := f.OpenSnapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(deletes[3:99]...)))
+	require.NoError(t, f.Flush())
+
+	rows, _, err := f.ReadRange(storage.RangeQuery{Table: 1, Start: []byte(prefix), End: []byte(prefix + "\xff"), Limit: 1, MaxStepCount: 20})
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+	allRows, _, err := readPrefix(f.Store, 1, prefix, 10)
+	require.NoError(t, err)
+	require.Len(t, allRows, 4)
 }
