@@ -20,7 +20,6 @@ The reverse guess could be wrong as well: an `ADD` that had created the counter 
 **Cost.** Two bytes in each of those for an `ADD` that starts from 0, and one for each other write with an `ADD` in its frame. Those structures grow by 16 bytes in memory. The effect on speed was not measured.
 
 **What remains.** It needs cluster version 6, so a write from before `upgrade finalize` is still judged by its sums.
-So is a write that is listed from the receipt of a resend which the store has answered: the request record has the field, but the store does not yet fill it (`TestKnownBugF1201ResendThatTheStoreAnswersLacksTheZeroBases`).
 
 **Tests.** `TestAddFromZeroKeepsARestoredCounterOnlyIfItHasFoundOne` in `internal/node/lostwrites`, and `TestLostAddToAStoredZeroExpiresWithItsCounter` and `TestEveryReceiptHasTheZeroBasesFromClusterVersion6On` in `internal/verify/sim`.
 On real processes the counter now expires, whether the second run follows at once or after 3 s.

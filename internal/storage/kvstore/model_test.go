@@ -54,7 +54,7 @@ func (m *model) applyEntry(logged loggedEntry) {
 	if logged.ID != (api.RequestID{}) {
 		record := storage.RequestRecord{Found: true, Aborted: logged.isAborted, Index: index, Version: version}
 		if !logged.isAborted {
-			record.Results = logged.Results
+			record.Results, record.ZeroBases = logged.Results, logged.ZeroBases
 		}
 		m.requests[logged.ID] = append(m.requests[logged.ID], record)
 	}

@@ -113,6 +113,9 @@ func (r *randomRun) generateTransaction() *logentry.Entry {
 	}
 	for range r.random.IntN(3) {
 		transaction.Results = append(transaction.Results, r.random.Int64N(200)-100)
+		if index := len(transaction.Results) - 1; transaction.Results[index]%2 == 0 {
+			transaction.ZeroBases = transaction.ZeroBases.AppendBase(index, api.ZeroBaseStored)
+		}
 	}
 	isWritten := map[modelKey]bool{}
 	for range r.random.IntN(4) {

@@ -24,7 +24,7 @@ func newRequestRecord(logEntry *logentry.Entry, position api.Position) storage.R
 	return storage.RequestRecord{
 		Cancelled: logEntry.Kind == logentry.KindCancel, Conflict: logEntry.Conflict,
 		Fingerprint: logEntry.Fingerprint, Origin: logEntry.Origin,
-		Index: position.Index, Version: cmp.Or(logEntry.Version, position), Results: logEntry.Results,
+		Index: position.Index, Version: cmp.Or(logEntry.Version, position), Results: logEntry.Results, ZeroBases: logEntry.ZeroBases,
 	}
 }
 
@@ -43,7 +43,7 @@ func (a *applier) addRequest(logEntry *logentry.Entry, position api.Position, is
 	id, record := logEntry.ID, newRequestRecord(logEntry, position)
 	if isAborted {
 		record.Aborted = true
-		record.Results = nil
+		record.Results, record.ZeroBases = nil, ""
 	}
 	if logEntry.IsLaterConflict {
 		id = deriveConflictKey(id, logEntry.Fingerprint)

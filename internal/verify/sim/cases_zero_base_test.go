@@ -40,15 +40,8 @@ func TestEveryReceiptHasTheZeroBasesFromClusterVersion6On(t *testing.T) {
 			for _, c := range []*call{s.startCall("a2", write), s.startCall("a3", write)} {
 				require.Equal(t, expected, s.requireSuccess(c).Receipt.ZeroBases)
 			}
+			s.runFor(5 * time.Second)
+			require.Equal(t, expected, s.requireSuccess(s.startCall("a1", write)).Receipt.ZeroBases, "the store answers")
 		})
 	}
-}
-
-// The rest of F1201: newRequestRecord in package kvstore does not copy ZeroBases, so the resend should equal first.
-func TestKnownBugF1201ResendThatTheStoreAnswersLacksTheZeroBases(t *testing.T) {
-	s, write := newScenario(t, threeNodes), newIDWrite("", "x", "all", newIncrement("events", "new"))
-	first := s.requireSuccess(s.startCall("a2", write)).Receipt
-	require.NotEmpty(t, first.ZeroBases)
-	s.runFor(5 * time.Second)
-	require.Empty(t, s.requireSuccess(s.startCall("a1", write)).Receipt.ZeroBases)
 }
