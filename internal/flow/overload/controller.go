@@ -84,9 +84,9 @@ type Controller struct {
 	// frontier is the highest Ticket.number of an answered write.
 	frontier int64
 	upstream Upstream
-	// wasStalled says that Upstream.IsStalled was set since sampledAt.
-	wasStalled bool
-	sampledAt  host.Time
+	// wasStalled and wasConnecting say that Upstream.IsStalled and IsConnecting were set since sampledAt.
+	wasStalled, wasConnecting bool
+	sampledAt                 host.Time
 	// isBusy says that the last Advance has asked for the next sample, so a late one means that the process was paused.
 	isBusy bool
 	// progressAt is the last Advance after a successful write, without a pending one, or without a leader. hasProgress
@@ -122,6 +122,7 @@ func (c *Controller) Advance(now host.Time, upstream Upstream) (deadline host.Ti
 	hasNewCredits := upstream.Credits != c.upstream.Credits
 	c.upstream = upstream
 	c.wasStalled = c.wasStalled || upstream.IsStalled
+	c.wasConnecting = c.wasConnecting || upstream.IsConnecting
 	isSampleDue := now-c.sampledAt >= sampleInterval
 	if isSampleDue {
 		c.sampleShares(now)
@@ -162,5 +163,5 @@ func (c *Controller) sampleShares(now host.Time) {
 	c.isShedding.Store(isShedding)
 	c.isCongested.Store(isShedding || isCongested)
 	c.sampledAt = now
-	c.wasStalled = false
+	c.wasStalled, c.wasConnecting = false, false
 }

@@ -49,6 +49,18 @@ func TestAnswersInBurstsDoNotRaiseTheWindow(t *testing.T) {
 	assert.Less(t, q.getShare().window.Load(), window)
 }
 
+// The gateways' samples end at different times, so one's window was a third smaller than another's after a failover.
+func TestFailoverLeavesTheRateUnchanged(t *testing.T) {
+	q := newQueueModel()
+	q.runLoad(sampleInterval/10, capacity/2, capacity)
+	expected := q.getShare().rate
+	q.upstream.IsConnecting, q.upstream.IsStalled = true, true
+	q.runLoad(2*sampleInterval+sampleInterval*8/10, capacity/2, 0)
+	q.upstream.IsConnecting, q.upstream.IsStalled = false, false
+	q.runLoad(sampleInterval/2, capacity/2, capacity)
+	assert.InDelta(t, expected, q.getShare().rate, 1)
+}
+
 func TestPausePrecedesNoRequestThatShowsAnOpenLoop(t *testing.T) {
 	var c Classifier
 	c.ObserveRequest(1)

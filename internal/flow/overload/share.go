@@ -133,7 +133,8 @@ func (s *Share) takeSample(now host.Time) {
 // updateRate returns the rate of a sample of that duration. Behind a slow link, the leader is silent until a batch has
 // arrived, and then answers all of it. Measured in one sample, each batch would raise the window, and so the size of the next.
 func (s *Share) updateRate(duration time.Duration) float64 {
-	if c := s.controller; s.servedCost <= 0 && s.submittedCost > 0 && !c.upstream.IsConnecting {
+	c := s.controller
+	if s.servedCost <= 0 && s.submittedCost > 0 && !c.wasConnecting {
 		s.unservedDuration += duration
 		s.wasSilent = s.wasSilent || c.wasStalled
 		return 0
@@ -142,7 +143,8 @@ func (s *Share) updateRate(duration time.Duration) float64 {
 		duration += s.unservedDuration
 	}
 	s.unservedDuration, s.wasSilent = 0, false
-	if s.servedCost <= 0 {
+	// A failover takes a different part of each gateway's samples, and the rates divide a busy leader between the gateways.
+	if s.servedCost <= 0 || c.wasConnecting {
 		return 0
 	}
 	s.lastRate = float64(s.servedCost) / duration.Seconds()
