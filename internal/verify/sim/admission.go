@@ -98,7 +98,6 @@ func (a *admission) admitCall(c *call) {
 	c.SetArrivalContact(a.GetContact())
 	if a.held.HoldRequest(a.host.Now(), c) {
 		a.host.CountEvent("call_waits_for_credit")
-		c.Session.CountHeldCall(1)
 	} else {
 		a.startCall(c, nil)
 	}
@@ -126,9 +125,6 @@ func (a *admission) startCall(c *call, refusal *api.Error) {
 // Advance implements host.Machine.
 func (a *admission) Advance() host.Time {
 	deadline := a.controller.Advance(a.host.Now(), a.GetStats().Upstream)
-	a.held.ReleaseRequests(a.host.Now(), func(c *call, refusal *api.Error) {
-		c.Session.CountHeldCall(-1)
-		a.startCall(c, refusal)
-	})
+	a.held.ReleaseRequests(a.host.Now(), a.startCall)
 	return min(deadline, a.Gateway.Advance())
 }
