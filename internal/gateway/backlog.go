@@ -8,7 +8,7 @@ import (
 // After a failover, every gateway has the calls of the whole write gap to send. In order of arrival none of them waits
 // longer than the first, at any capacity above the load. But a client that reads a row and then writes it would wait twice:
 // for the gap with its read, and behind the whole backlog with its write. So the backlog stays here, behind a small window,
-// and that write passes it. The backlog leaves session by session, so the write seldom finds a call of its own session in it.
+// and that write passes it. The backlog leaves session by session, so the write finds no call of its own session in it.
 // See journal/failover-backlog.md.
 
 const (
@@ -75,32 +75,28 @@ func (q *sendQueues) popBacklog() (call *Call) {
 	return call
 }
 
-// preferQueue moves queue to the front of the backlog, if it is part of that.
-func (q *sendQueues) preferQueue(queue *bulkQueue) {
-	if offset := q.backlog.RIndex(func(other *bulkQueue) bool { return other == queue }); offset >= 0 {
-		q.backlog.PushFront(q.backlog.Remove(offset))
-	}
+// MayPassQueue implements overload.Request, because a backlog beyond the credits waits there. It belongs to the loop.
+func (c *Call) MayPassQueue() bool {
+	return c.isPreferred() && (c.Session == nil || c.Session.HeldCount == 0)
 }
 
-// MayPassQueue implements overload.Request, because a backlog beyond the credits waits there. It precedes Submit, on the loop.
-//
-// It is true of a write that directly follows the answer to a read of its session, and of a client's probe. That would
-// otherwise find the gateway faster whose backlog ends first, and move all its connections there.
-func (c *Call) MayPassQueue() bool {
+// isPreferred precedes Submit. It is true of a write that directly follows the answer to a read of its session, and of a
+// client's probe. That would otherwise find the gateway faster whose backlog ends first, and move all its connections there.
+func (c *Call) isPreferred() bool {
 	return c.Request.Kind == api.KindPosition || (c.isWrite() && c.Session != nil && c.Session.isAfterRead)
+}
+
+// observeRead follows the completion of a read.
+func (c *Call) observeRead(response *api.Response) {
+	if c.Session != nil {
+		c.Session.isAfterRead = response.Error == nil
+	}
 }
 
 // rankForBacklog runs at Submit.
 func (c *Call) rankForBacklog() {
-	c.mayPassBacklog = c.Ticket.HasPassedQueue || c.MayPassQueue()
+	c.mayPassBacklog = c.isPreferred()
 	if c.Session != nil {
 		c.Session.isAfterRead = false
-	}
-}
-
-// observeRead follows the completion of a read. One that has passed others earns nothing, or a session could always pass.
-func (c *Call) observeRead(response *api.Response) {
-	if c.Session != nil {
-		c.Session.isAfterRead = response.Error == nil && !c.mayPassBacklog
 	}
 }

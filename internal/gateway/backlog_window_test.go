@@ -70,17 +70,6 @@ func TestOnlyProbesAndTheWriteAfterAReadPassTheBacklog(t *testing.T) {
 	require.Equal(t, expected, getKeys(append(resent, f.drainBacklog()...)))
 }
 
-func TestWriteAfterAReadTakesItsSessionsEarlierCallPastTheBacklog(t *testing.T) {
-	f, sessions := newFixture(t, Config{}), make([]Session, 1000)
-	expected := f.startBacklog(sessions)
-	resent := f.receiveRequests()
-	f.submitRequest(&sessions[0], newPut("during the read", 1))
-	f.answerRequests(resent[:1], nil)
-	f.submitRequest(&sessions[0], newPut("after the read", 1))
-	expected = slices.Insert(expected, len(resent), "during the read", "after the read")
-	require.Equal(t, expected, getKeys(append(resent, f.drainBacklog()...)))
-}
-
 func TestBacklogLeavesSessionBySession(t *testing.T) {
 	f, sessions := newFixture(t, Config{}), make([]Session, 1000)
 	expected := f.startBacklog(sessions)

@@ -115,8 +115,8 @@ type Session struct {
 	// HasInputEnded says that the client has either gone or closed only its sending half. It acts as IsAbandoned only
 	// while the user's clients are timing out.
 	HasInputEnded atomic.Bool
-	// Held belongs to the front end's loop, and describes the calls that it has yet to submit.
-	Held overload.HeldRequests
+	// HeldCount belongs to the front end's loop, and counts the calls that it has yet to submit.
+	HeldCount int
 	// first is the oldest incomplete call. The list from first to last includes later completed calls.
 	first, last *Call
 	// number is api.Request.Session; 0 until the first call is sent.
@@ -134,12 +134,11 @@ type Session struct {
 	getReplyBytes, rangeReplyBytes int
 }
 
-// GetHeldRequests implements overload.Request.
-func (c *Call) GetHeldRequests() *overload.HeldRequests {
-	if c.Session == nil {
-		return nil
+// CountHeldCall adds sign to HeldCount. It ignores the nil session of a node's own requests.
+func (s *Session) CountHeldCall(sign int) {
+	if s != nil {
+		s.HeldCount += sign
 	}
-	return &c.Session.Held
 }
 
 // WasSent reports whether any attempt of the call has left for a leader.

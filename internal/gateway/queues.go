@@ -77,9 +77,6 @@ func (q *sendQueues) insertCall(call *Call, joinsBacklog bool) {
 	}
 	queue.calls.Insert(offset, call)
 	queue.isRetired = false
-	if call.mayPassBacklog && queue.calls.Len() < maxUnpipelinedCost {
-		q.preferQueue(queue)
-	}
 }
 
 // popNext removes the next call that needs neither the pipeline's nor the backlog's window, or returns nil.

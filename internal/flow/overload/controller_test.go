@@ -42,13 +42,11 @@ type modelRequest struct {
 	Ticket
 	sentAt, servedAt   host.Time
 	isBlocked, mayPass bool
-	connection         *HeldRequests
 }
 
-func (r *modelRequest) GetTicket() *Ticket             { return &r.Ticket }
-func (r *modelRequest) GetHeldRequests() *HeldRequests { return r.connection }
-func (r *modelRequest) IsAbandoned() bool              { return false }
-func (r *modelRequest) MayPassQueue() bool             { return r.mayPass }
+func (r *modelRequest) GetTicket() *Ticket { return &r.Ticket }
+func (r *modelRequest) IsAbandoned() bool  { return false }
+func (r *modelRequest) MayPassQueue() bool { return r.mayPass }
 
 func newQueueModel() *queueModel {
 	q := &queueModel{now: time.Hour, linkDelay: 2 * ms, issuer: Issuer{SpareRate: DefaultSpareRate}}

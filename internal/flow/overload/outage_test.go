@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // runOutage offers arrivalCount requests per millisecond, and no leader takes them.
@@ -70,4 +72,15 @@ func TestPausePrecedesNoRequestThatShowsAnOpenLoop(t *testing.T) {
 	suspect := Classifier{isSuspect: true}
 	suspect.ObserveRequest(1)
 	assert.True(t, suspect.MayBecomeOpenLoop(1))
+}
+
+func TestPassingRequestGoesFirstWithinTheWindow(t *testing.T) {
+	q := newQueueModel()
+	q.runLoad(time.Second, capacity, 0)
+	passing := &modelRequest{Ticket: q.getShare().Admit(q.now, &api.Request{Kind: api.KindWrite}, 0, true), mayPass: true}
+	assert.True(t, q.held.HoldRequest(q.now, passing))
+	q.runLoad(ms, 0, 0)
+	assert.Zero(t, passing.sentAt)
+	q.runLoad(5*ms, 0, 1)
+	assert.NotZero(t, passing.sentAt)
 }

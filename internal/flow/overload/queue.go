@@ -16,28 +16,14 @@ var (
 	errOutage     = api.NewNoLeaderError("none has replied for %v", MaxAge)
 )
 
-// maxPassingCount bounds the requests of one connection that pass the Queue together, so that a pipeline does not.
-const maxPassingCount = 8
-
 // Request is an element of a Queue.
 type Request interface {
 	GetTicket() *Ticket
-	// GetHeldRequests returns the record of the request's connection, or nil if it is ordered with no other.
-	GetHeldRequests() *HeldRequests
 	// IsAbandoned reports whether the request will be dropped, and so needs no credit.
 	IsAbandoned() bool
-	// MayPassQueue reports whether the request goes before the other connections' for which this is false. It takes the
-	// earlier requests of its connection with it.
+	// MayPassQueue reports whether the request goes before those for which this is false. Its connection must have no
+	// request in the Queue.
 	MayPassQueue() bool
-}
-
-// HeldRequests is a Queue's record of one connection. The zero value is ready to use.
-type HeldRequests struct {
-	// Count includes passingCount.
-	Count        int
-	passingCount int
-	// lastIndex is that of the connection's last request in userQueue.requests.
-	lastIndex int
 }
 
 // Queue holds the requests that wait for their user's window. The zero value is ready to use. It belongs to the loop.
@@ -49,18 +35,8 @@ type Queue[R Request] struct {
 
 type userQueue[R Request] struct {
 	share *Share
-	// passing is released before requests, whose first element has firstIndex.
-	passing    deque.Deque[R]
-	requests   deque.Deque[queuedRequest[R]]
-	firstIndex int
-}
-
-// queuedRequest is zero once its request has moved to userQueue.passing.
-type queuedRequest[R Request] struct {
-	request   R
-	isPresent bool
-	// previousIndex is HeldRequests.lastIndex from before the request.
-	previousIndex int
+	// passing is released before requests.
+	passing, requests deque.Deque[R]
 }
 
 // HoldRequest adds request, unless it may go to the cluster now. It reports whether it has.
@@ -78,70 +54,40 @@ func (q *Queue[R]) HoldRequest(now host.Time, request R) bool {
 		q.byShare[ticket.Share] = queue
 		q.users = append(q.users, queue)
 	}
-	held := request.GetHeldRequests()
-	if held == nil {
-		held = new(HeldRequests)
-	}
-	queue.requests.PushBack(queuedRequest[R]{request, true, held.lastIndex})
-	held.lastIndex = queue.firstIndex + queue.requests.Len() - 1
-	held.Count++
-	if held.Count <= maxPassingCount && request.MayPassQueue() {
-		queue.moveToPassing(held.lastIndex, held.Count-held.passingCount)
-		held.passingCount = held.Count
+	if request.MayPassQueue() {
+		queue.passing.PushBack(request)
+	} else {
+		queue.requests.PushBack(request)
 	}
 	return true
-}
-
-// moveToPassing moves count requests of one connection, of which the last has lastIndex.
-func (q *userQueue[R]) moveToPassing(lastIndex, count int) {
-	last := q.requests.At(lastIndex - q.firstIndex)
-	if count > 1 {
-		q.moveToPassing(last.previousIndex, count-1)
-	}
-	q.requests.Set(lastIndex-q.firstIndex, queuedRequest[R]{})
-	last.request.GetTicket().HasPassedQueue = true
-	q.passing.PushBack(last.request)
 }
 
 // ReleaseRequests removes each user's requests in order, until one must wait. release starts a request, or refuses it
 // if refusal is set. It must not use q.
 func (q *Queue[R]) ReleaseRequests(now host.Time, release func(request R, refusal *api.Error)) {
 	q.users = slices.DeleteFunc(q.users, func(queue *userQueue[R]) bool {
-		for queue.passing.Len() > 0 && tryRelease(now, queue.passing.Front(), true, release) {
-			queue.passing.PopFront()
+		releaseFront(now, &queue.passing, true, release)
+		releaseFront(now, &queue.requests, queue.passing.Len() == 0, release)
+		isEmpty := queue.passing.Len()+queue.requests.Len() == 0
+		if isEmpty {
+			delete(q.byShare, queue.share)
 		}
-		for ; queue.requests.Len() > 0; queue.firstIndex++ {
-			if first := queue.requests.Front(); first.isPresent && !tryRelease(now, first.request, queue.passing.Len() == 0, release) {
-				return false
-			}
-			queue.requests.PopFront()
-		}
-		if queue.passing.Len() > 0 {
-			return false
-		}
-		delete(q.byShare, queue.share)
-		return true
+		return isEmpty
 	})
 }
 
-// tryRelease only drops or refuses request unless mayStart is set.
-func tryRelease[R Request](now host.Time, request R, mayStart bool, release func(R, *api.Error)) bool {
-	mustWait, refusal := resolveRequest(now, request, mayStart)
-	if mustWait {
-		return false
-	}
-	ticket := request.GetTicket()
-	if refusal == ErrOverloaded {
-		ticket.Share.refusesUntil = now + longDelay
-	}
-	if held := request.GetHeldRequests(); held != nil {
-		held.Count--
-		if ticket.HasPassedQueue {
-			held.passingCount--
+// releaseFront only drops and refuses requests unless mayStart is set.
+func releaseFront[R Request](now host.Time, requests *deque.Deque[R], mayStart bool, release func(R, *api.Error)) {
+	for requests.Len() > 0 {
+		mustWait, refusal := resolveRequest(now, requests.Front(), mayStart)
+		if mustWait {
+			return
 		}
+		if refusal == ErrOverloaded {
+			requests.Front().GetTicket().Share.refusesUntil = now + longDelay
+		}
+		release(requests.PopFront(), refusal)
 	}
-	release(request, refusal)
-	return true
 }
 
 // resolveRequest refuses a request below MaxAge only when its turn comes, so a short failover refuses none that its

@@ -49,8 +49,6 @@ type Ticket struct {
 	// Share is nil for a request of the server itself.
 	Share     *Share
 	StartedAt host.Time
-	// HasPassedQueue says that a Queue has preferred the request. See Request.MayPassQueue.
-	HasPassedQueue bool
 
 	// cost is 0 for a request that is not counted.
 	cost                           int64

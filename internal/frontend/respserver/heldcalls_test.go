@@ -102,7 +102,7 @@ func TestClientsWithoutATimeoutAreRefusedOnlyAtTheAgeLimit(t *testing.T) {
 	_, errorCount = p.runLoad(8*time.Second, modelLoad, 2)
 	require.Positive(t, errorCount)
 	for _, client := range p.busy {
-		if client.session.Held.Count > 0 {
+		if client.session.HeldCount > 0 {
 			require.LessOrEqual(t, p.loop.Time-client.sentAt, 4500*time.Millisecond)
 		}
 	}

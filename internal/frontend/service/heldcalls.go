@@ -9,9 +9,6 @@ import (
 // GetTicket implements overload.Request.
 func (s Submission) GetTicket() *overload.Ticket { return &s.Call.Ticket }
 
-// GetHeldRequests implements overload.Request.
-func (s Submission) GetHeldRequests() *overload.HeldRequests { return s.Call.GetHeldRequests() }
-
 // IsAbandoned implements overload.Request.
 func (s Submission) IsAbandoned() bool { return s.Context.Err() != nil || s.Call.IsAbandoned() }
 
@@ -28,14 +25,17 @@ func (s *Service) startCalls(calls []Submission) {
 		// It passes no call of its own connection, which a forwarder would still hold after a flush has recycled it.
 		call := next.Call
 		isIndependent := s.stats.IsStalled && call.Request.Consistency != api.Linearizable
-		isIndependent = isIndependent && (call.Session == nil || call.Session.Held.Count == 0)
+		isIndependent = isIndependent && (call.Session == nil || call.Session.HeldCount == 0)
 		if isIndependent || !s.heldCalls.HoldRequest(now, next) {
 			s.startCall(next)
+		} else {
+			call.Session.CountHeldCall(1)
 		}
 	}
 }
 
 func (s *Service) releaseHeldCall(next Submission, refusal *api.Error) {
+	next.Call.Session.CountHeldCall(-1)
 	if refusal == nil {
 		s.startCall(next)
 		return

@@ -98,6 +98,7 @@ func (a *admission) admitCall(c *call) {
 	c.SetArrivalContact(a.GetContact())
 	if a.held.HoldRequest(a.host.Now(), c) {
 		a.host.CountEvent("call_waits_for_credit")
+		c.Session.CountHeldCall(1)
 	} else {
 		a.startCall(c, nil)
 	}
@@ -125,6 +126,9 @@ func (a *admission) startCall(c *call, refusal *api.Error) {
 // Advance implements host.Machine.
 func (a *admission) Advance() host.Time {
 	deadline := a.controller.Advance(a.host.Now(), a.GetStats().Upstream)
-	a.held.ReleaseRequests(a.host.Now(), a.startCall)
+	a.held.ReleaseRequests(a.host.Now(), func(c *call, refusal *api.Error) {
+		c.Session.CountHeldCall(-1)
+		a.startCall(c, refusal)
+	})
 	return min(deadline, a.Gateway.Advance())
 }
