@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	cpuWindow = 750 * time.Millisecond
-	// A leader is starved from starvedPercent on: it gets a third of the CPU that it asks for, whether other processes or
-	// a hypervisor take the rest. Leading alone causes a wait near 100%, which no successor improves.
-	starvedPercent = 200
+	cpuWindow = 500 * time.Millisecond
+	// A process lacks CPU time if it uses saturatedPercent of its CoreLimit, or if its wait for a CPU, steal included, is
+	// starvedPercent of its running time.
+	saturatedPercent, starvedPercent = 75, 100
 	// A process that is almost idle waits longer than it runs on any busy machine. So a starved one also waits for
 	// minElapsedPercent of the elapsed time.
 	minElapsedPercent = 75
-	// A lower steal triples the latency too, but moves between machines within seconds. So it counts only once it has
+	// Steal triples the latency long before writes are late, but moves between machines within seconds. So it counts only once it has
 	// been lastingStealPercent of the machine's busy time in each of lastingStealPeriodCount periods.
 	lastingStealPercent     = 25
 	lastingStealPeriodCount = 9
@@ -27,28 +27,34 @@ const (
 type CPUTimes struct {
 	// Waiting is the time that they were runnable but had no CPU.
 	Running, Waiting time.Duration
-	// MachineBusy and MachineStolen sum all CPUs of the machine.
-	MachineBusy, MachineStolen time.Duration
-	// CoreCount is how many of them may run at once, or 0 if that is unknown.
-	CoreCount uint64
+	// These sum the CPUs on which the process may run. MachineIdle includes the work that would yield to it.
+	MachineBusy, MachineStolen, MachineIdle time.Duration
+	// CoreLimit is how many cores its threads and its quota let it use, or 0 if that is unknown.
+	CoreLimit float64
 }
 
-// cpuMeter measures how much a process waits for a CPU. A node's delay does not show that: the kernel favors the
+// cpuMeter measures whether a process lacks CPU time, and how much it can get. A node's delay does not show that: the kernel favors the
 // control loop, which mostly sleeps, while the threads that sequence writes fall behind.
 type cpuMeter struct {
 	times  CPUTimes
 	readAt host.Time
 	// waitPercent is the last cpuWindow's waiting time relative to its running time, plus the share of steal.
 	waitPercent uint64
-	isStarved   bool
-	// usedCores is its running time relative to the elapsed time.
-	usedCores float64
+	lacksCPU    bool
+	// availableCores is the usedCores of that window, and what it could have used besides.
+	usedCores, availableCores float64
 	// stealPercent is its steal relative to the machine's busy time.
 	stealPercent uint64
 	// The present stealPeriod began with periodTimes at periodAt. stolenPeriodCount periods in a row precede it.
 	periodTimes       CPUTimes
 	periodAt          host.Time
 	stolenPeriodCount int
+}
+
+// isSaturated reports whether the process lacks CPU time, and has hardly any left. One with idle cores may only wait for
+// its bursts.
+func (m *cpuMeter) isSaturated() bool {
+	return m.lacksCPU && 100*m.usedCores >= saturatedPercent*m.availableCores
 }
 
 func (m *cpuMeter) hasLastingSteal() bool { return m.stolenPeriodCount >= lastingStealPeriodCount }
@@ -81,17 +87,14 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) (hasEnded bool) {
 		ratio := float64(waiting)/float64(running) + float64(stolen)/float64(busy)
 		m.waitPercent = uint64(min(100*ratio, maxWaitPercent))
 		m.stealPercent = uint64(min(100*float64(stolen)/float64(busy), maxWaitPercent))
+		idleCores := max(times.MachineIdle-m.times.MachineIdle, 0).Seconds() / elapsed.Seconds()
 		m.usedCores = running.Seconds() / elapsed.Seconds()
-		m.isStarved = m.waitPercent >= starvedPercent && waiting+stolen >= elapsed*minElapsedPercent/100
+		m.availableCores = min(m.usedCores+idleCores*float64(busy)/float64(busy+stolen), times.CoreLimit)
+		isStarved := m.waitPercent >= starvedPercent && waiting+stolen >= elapsed*minElapsedPercent/100
+		m.lacksCPU = times.CoreLimit > 0 && (isStarved || 100*m.usedCores >= saturatedPercent*times.CoreLimit)
 	}
 	m.updateStealPeriod(now, times)
 	m.times = times
 	m.readAt = now
 	return hasEnded
-}
-
-// isOverloadedFor reports whether the process is starved although it gets half of coreCount cores or more. Its load is
-// then the cause, and would starve a successor with that many too.
-func (m *cpuMeter) isOverloadedFor(coreCount uint64) bool {
-	return m.isStarved && coreCount != 0 && 2*m.usedCores >= float64(coreCount)
 }

@@ -125,8 +125,12 @@ func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
 		body := appendUints(n.encodeWallTime(), uint64(n.detector.limitLease(heartbeat)))
 		report := n.candidacy.followProbe(heartbeat.isProbe)
 		body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount, report.stealPercent)
+		body = n.appendClockReading(body)
+		if heartbeat.isProbe && n.latest.State.GetClusterVersion() >= api.ClusterVersion6 {
+			body = appendUints(body, uint64(1000*report.availableCores))
+		}
 		n.network.sendDirect(from, message{
-			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: n.appendClockReading(body),
+			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,
 			stampNodes: api.NodeSet(0).With(n.self).With(from),
 		})
 	}

@@ -25,7 +25,7 @@ const (
 	kindRaft           messageKind = iota + 1 // body: a Raft message; stamps: all
 	kindProposal                              // body: a proposal, for the controller
 	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: some voters'; body: cluster time, lease, slow nodes[, probe[, hold[, clock offset]]]
-	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport[, a clockReading]]
+	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport[, a clockReading[, available millicores]]]
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
 	kindStamps                                // stamps: gossip
@@ -149,6 +149,7 @@ func (m *message) decodeBody(formatVersion int) error {
 			m.probe.delay = time.Duration(min(reader.Uint(), uint64(time.Hour)))
 			m.probe.cpuWaitPercent = min(reader.Uint(), maxWaitPercent)
 			m.probe.coreCount = reader.Uint()
+			m.probe.availableCores = float64(m.probe.coreCount) * 100 / float64(100+m.probe.cpuWaitPercent) // Unless it follows.
 			if m.probe.hasStealPercent = reader.Len() > 0; m.probe.hasStealPercent {
 				m.probe.stealPercent = min(reader.Uint(), maxWaitPercent)
 			}
@@ -157,6 +158,9 @@ func (m *message) decodeBody(formatVersion int) error {
 			m.reading = clockReading{run: reader.Uint(), time: host.Time(min(reader.Uint(), math.MaxInt64))}
 		} else if m.kind == kindPromise {
 			reader.Rest() // Release 0.4.0 appends a list of refusals.
+		}
+		if m.kind == kindPromise && formatVersion >= api.ClusterVersion6 && reader.Len() > 0 {
+			m.probe.availableCores = float64(reader.Uint()) / 1000
 		}
 		return reader.Err()
 	case m.kind == kindAwaited:

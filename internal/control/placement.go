@@ -14,7 +14,7 @@ import (
 // and hands over to the best of those that are better for one of these reasons:
 //
 //   - They can meet floors in use that it cannot.
-//   - A probe has found them much faster, and they can meet as many floors in use.
+//   - A probe has found them much faster, or able to serve the writes that it fails, and they can meet as many floors in use.
 //   - They are in the preferred group, and can meet as many floors.
 //
 // See journal/leader-placement.md.
@@ -92,10 +92,11 @@ type succession struct {
 func newSuccession(local *localNode, placement *placement, candidacy *candidacy) succession {
 	s := succession{
 		localNode: local, placement: placement, candidacy: candidacy,
-		probe: placementProbe{localNode: local, placement: placement, endedAt: local.now},
+		probe: placementProbe{localNode: local, placement: placement, electedAt: local.now, endedAt: local.now},
 	}
 	if candidacy.endProbe() {
 		s.probe.backoffUntil = local.now + successorBackoff
+		s.probe.trialUntil = s.probe.backoffUntil
 	}
 	return s
 }
@@ -150,7 +151,9 @@ func (s *succession) advance(promises *[api.MaxMembers]host.Time) {
 		s.host.Logger().Info("another node should lead", "candidates", state.FormatNodes(better), "reason", reason,
 			"lagging", state.FormatNodes(s.logReport.LaggingNodes),
 			"delay", probe.meter.getMedian(), "candidate_delay", report.delay,
-			"cpu_wait_percent", probe.cpu.waitPercent, "candidate_cpu_wait_percent", report.cpuWaitPercent)
+			"writes_failing", s.logReport.AreWritesFailing, "faster_disks", state.FormatNodes(s.logReport.FasterDisks),
+			"cpu_wait_percent", probe.cpu.waitPercent, "available_cores", probe.cpu.availableCores,
+			"candidate_available_cores", report.availableCores)
 	}
 	s.betterLeaders = better
 	if reason != "" || s.probe.startedAt == 0 {
@@ -178,7 +181,10 @@ func (s *succession) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSe
 		}
 	}
 	timely := ^s.logReport.SlowNodes
-	forSpeed &= timely & probe.faster
+	forSpeed &= probe.faster
+	if forSpeed&timely != 0 || probe.failingSince == 0 { // A failing leader may be what makes them all late.
+		forSpeed &= timely
+	}
 	forGroup &= timely & probe.adequate & s.placement.selectPreferred()
 	switch {
 	case forFloors != 0 && s.now >= s.placement.floorHandovers.until:

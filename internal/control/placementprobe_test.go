@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -54,9 +55,9 @@ func TestLeaderStaysUnlessAnotherNodeIsMuchFaster(t *testing.T) {
 func TestOneLowDelayReportAmongManyCausesNoHandover(t *testing.T) {
 	c := startCluster(t, nineNodes, 1)
 	for _, node := range c.nodes {
-		node.cpuLoad = CPUTimes{Running: time.Second, Waiting: 3 * time.Second}
+		node.cpuLoad, node.areWritesFailing = CPUTimes{Running: time.Second, Waiting: 3 * time.Second}, true
 	}
-	c.getNode("b2").cpuLoad.Waiting = 0
+	c.getNode("b2").cpuLoad = CPUTimes{Running: time.Second, MachineIdle: 3 * time.Second}
 	c.runFor(30 * time.Second)
 	require.EqualValues(t, 1, c.state.Epoch)
 }
@@ -105,7 +106,7 @@ func TestHandoversBecomeRarerWhileEveryLeaderIsSlow(t *testing.T) {
 func TestHandoverForStorePressureFollowsTheBackoff(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
 	for _, node := range c.nodes {
-		node.fasterStores = (^api.NodeSet(0)).Without(node.id)
+		node.areWritesFailing, node.fasterDisks = true, (^api.NodeSet(0)).Without(node.id)
 	}
 	c.runFor(candidacyBackoff)
 	require.EqualValues(t, 3, c.state.Epoch, "each node has led once")
@@ -166,6 +167,11 @@ func TestLeadershipReturnsToThePreferredGroup(t *testing.T) {
 	require.Equal(t, "b1", c.getLeaderName())
 }
 
+var (
+	busyLoad    = CPUTimes{Running: time.Second, Waiting: 100 * millisecond, MachineIdle: 3 * time.Second}
+	starvedLoad = CPUTimes{Running: 500 * millisecond, Waiting: 1500 * millisecond}
+)
+
 func (p *testProcess) readCPUTimes() CPUTimes {
 	node := p.owner
 	seconds := (p.Now() - node.cpuReadAt).Seconds()
@@ -173,17 +179,24 @@ func (p *testProcess) readCPUTimes() CPUTimes {
 	node.cpuTimes.Waiting += time.Duration(seconds * float64(node.cpuLoad.Waiting))
 	node.cpuTimes.MachineBusy += time.Duration(seconds * float64(node.cpuLoad.MachineBusy))
 	node.cpuTimes.MachineStolen += time.Duration(seconds * float64(node.cpuLoad.MachineStolen))
-	node.cpuTimes.CoreCount = 4
+	node.cpuTimes.MachineIdle += time.Duration(seconds * float64(node.cpuLoad.MachineIdle))
+	node.cpuTimes.CoreLimit = cmp.Or(node.cpuLoad.CoreLimit, 4)
 	node.cpuReadAt = p.Now()
 	return node.cpuTimes
 }
 
 func TestShortStarvationCausesNoHandover(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
+	for _, node := range c.nodes {
+		node.cpuLoad = busyLoad
+	}
+	leader := c.getNode("a1")
 	for range 30 {
-		c.getNode("a1").cpuLoad = CPUTimes{Running: 500 * millisecond, Waiting: 1500 * millisecond}
-		c.runFor(time.Second)
-		c.getNode("a1").cpuLoad = CPUTimes{Running: time.Second}
+		leader.cpuLoad = starvedLoad
+		c.runFor(200 * millisecond)
+		leader.areWritesFailing = true
+		c.runFor(800 * millisecond)
+		leader.cpuLoad, leader.areWritesFailing = busyLoad, false
 		c.runFor(1600 * millisecond)
 	}
 	require.EqualValues(t, 1, c.state.Epoch)
@@ -194,14 +207,14 @@ func TestStarvedLeaderWithALongerDelayNeedsOneProbe(t *testing.T) {
 	for phase := time.Duration(0); phase < cpuWindow; phase += cpuWindow / 5 {
 		c := startCluster(t, threeNodes, 1)
 		for _, node := range c.nodes {
-			node.cpuLoad = CPUTimes{Running: time.Second}
+			node.cpuLoad = busyLoad
 			node.sendDelay = 3 * millisecond
 		}
 		c.runFor(15*time.Second + phase)
 		leader := c.getNode("a1")
 		leader.cpuLoad = CPUTimes{Running: 250 * millisecond, Waiting: 5 * time.Second}
-		leader.sendDelay = 20 * millisecond
-		require.Less(t, c.waitForLease(2), 4*time.Second, phase)
+		leader.sendDelay, leader.areWritesFailing = 20*millisecond, true
+		require.Less(t, c.waitForLease(2), 2*time.Second, phase)
 	}
 }
 
@@ -236,30 +249,93 @@ func TestLeaderWithLastingStealHandsOverOnlyToAMachineWithout(t *testing.T) {
 }
 
 func TestOnlyAStarvedLeaderHandsOverForCPU(t *testing.T) {
-	idle, busy := CPUTimes{Running: 10 * millisecond}, CPUTimes{Running: time.Second, Waiting: 100 * millisecond}
-	starved := CPUTimes{Running: 500 * millisecond, Waiting: 1500 * millisecond}
+	idle := CPUTimes{Running: 10 * millisecond, MachineIdle: 4 * time.Second}
 	stolen := CPUTimes{Running: time.Second, MachineBusy: time.Second, MachineStolen: 3 * time.Second}
+	limitCores := func(load CPUTimes, coreLimit float64) CPUTimes {
+		load.CoreLimit, load.MachineIdle = coreLimit, 4*time.Second
+		return load
+	}
+	throttled := limitCores(CPUTimes{Running: 300 * millisecond}, 0.3)
 	for name, test := range map[string]struct {
 		leader, others CPUTimes
 		expectedEpoch  uint64
 	}{
-		"starved":                {starved, busy, 2},
-		"overloaded":             {CPUTimes{Running: 3 * time.Second, Waiting: 6 * time.Second}, busy, 1},
-		"stolen":                 {stolen, busy, 2},
+		"starved":                {starvedLoad, busyLoad, 2},
+		"half starved":           {CPUTimes{Running: 2 * time.Second, Waiting: 2200 * millisecond}, busyLoad, 2},
+		"overloaded":             {CPUTimes{Running: 3 * time.Second, Waiting: 6 * time.Second}, busyLoad, 1},
+		"stolen":                 {stolen, busyLoad, 2},
 		"all are stolen":         {stolen, stolen, 1},
-		"waits because it leads": {CPUTimes{Running: 1500 * millisecond, Waiting: 1320 * millisecond}, busy, 1},
-		"all are starved":        {starved, starved, 1},
-		"saturated":              {CPUTimes{Running: 8 * time.Second, Waiting: 2 * time.Second}, busy, 1},
+		"waits because it leads": {CPUTimes{Running: 1500 * millisecond, Waiting: 1320 * millisecond}, busyLoad, 1},
+		"all are starved":        {starvedLoad, starvedLoad, 1},
+		"saturated":              {CPUTimes{Running: 8 * time.Second, Waiting: 2 * time.Second}, busyLoad, 1},
 		"idle on a busy machine": {CPUTimes{Running: 10 * millisecond, Waiting: 100 * millisecond}, idle, 1},
+		"a lower quota":          {throttled, busyLoad, 2},
+		"equal quotas":           {throttled, limitCores(idle, 0.3), 1},
+		"one machine for all": {
+			CPUTimes{Running: 2 * time.Second, Waiting: 5 * time.Second, MachineIdle: 500 * millisecond},
+			CPUTimes{Running: 500 * millisecond, MachineIdle: 500 * millisecond}, 1,
+		},
 	} {
 		c := startCluster(t, threeNodes, 1)
 		for _, node := range c.nodes {
 			node.cpuLoad = test.others
 		}
-		c.getNode("a1").cpuLoad = test.leader
-		for _, duration := range []time.Duration{4 * time.Second, 30 * time.Second} {
+		leader := c.getNode("a1")
+		leader.cpuLoad = test.leader
+		c.runFor(15 * time.Second)
+		require.EqualValues(t, 1, c.state.Epoch, "%s: no write fails", name)
+		leader.areWritesFailing = true
+		for _, duration := range []time.Duration{1500 * millisecond, 30 * time.Second} {
 			c.runFor(duration)
 			require.Equal(t, test.expectedEpoch, c.state.Epoch, name)
 		}
+	}
+}
+
+// runWithOverloadedLeader gives whichever node leads failing writes, leaderLoad, and heartbeats whose delay swings.
+func (c *testCluster) runWithOverloadedLeader(duration time.Duration, leaderLoad, replicaLoad CPUTimes) {
+	for step := range duration / (10 * millisecond) {
+		for _, node := range c.nodes {
+			node.cpuLoad, node.sendDelay, node.areWritesFailing = replicaLoad, 0, false
+			if node.id == c.state.Leader {
+				node.cpuLoad, node.sendDelay, node.areWritesFailing = leaderLoad, step/500%2*60*millisecond, true
+			}
+		}
+		c.runFor(10 * millisecond)
+	}
+}
+
+func TestEqualNodesDoNotTakeTurnsUnderOverload(t *testing.T) {
+	for name, test := range map[string]struct {
+		leader, others CPUTimes
+		expectedEpoch  uint64
+	}{
+		"quotas": {
+			CPUTimes{Running: 300 * millisecond, Waiting: 2500 * millisecond, MachineIdle: 4 * time.Second, CoreLimit: 0.3},
+			CPUTimes{Running: 100 * millisecond, MachineIdle: 4 * time.Second, CoreLimit: 0.3}, 1,
+		},
+		"links":                            {busyLoad, busyLoad, 2},
+		"the kernel takes half of the CPU": {CPUTimes{Running: 2 * time.Second, Waiting: 4 * time.Second}, busyLoad, 2},
+	} {
+		c := startCluster(t, nineNodes, 1)
+		c.runWithOverloadedLeader(100*time.Second, test.leader, test.others)
+		require.Equal(t, test.expectedEpoch, c.state.Epoch, name)
+	}
+}
+
+// Its backlog makes the first writes of a successor late.
+func TestSuccessorThatHasCarriedTheLoadHandsOverAtOnce(t *testing.T) {
+	c := startCluster(t, nineNodes, 1)
+	for _, node := range c.nodes {
+		node.cpuLoad = busyLoad
+	}
+	for epoch := uint64(2); epoch <= 4; epoch++ {
+		leader := c.getNode(c.getLeaderName())
+		leader.areWritesFailing = true
+		c.runFor(2 * time.Second)
+		leader.areWritesFailing = false
+		c.runFor(trialDuration + time.Second)
+		leader.cpuLoad, leader.areWritesFailing = CPUTimes{Running: 2 * time.Second, Waiting: 4 * time.Second}, true
+		require.Less(t, c.waitForLease(epoch), 2*time.Second)
 	}
 }

@@ -56,7 +56,6 @@ func (l *leader) advanceCredits(now host.Time) {
 		s.credits.updateReply(&s.reply, l.batcher.lastIndex, l.batcher.commitIndex)
 	}
 	if l.issuer.IsDue(now) {
-		l.compareStorePressures(now)
 		l.issuer.IssueCredits(now, l.measureDebt(), l.visitRecipients)
 	}
 }

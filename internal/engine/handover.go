@@ -13,8 +13,6 @@ import (
 const (
 	// drainTimeout bounds each stage of a handover, unless the successor lags.
 	drainTimeout = 150 * time.Millisecond
-	// fullDiskTimeout is how long a leader refuses writes for lack of space before it hands over.
-	fullDiskTimeout = 2 * time.Second
 	// handoverBackoff follows a handover without a successor. If no other node can lead, the same one is elected again.
 	handoverBackoff = time.Second
 	// maxBacklogDuration bounds for how long a handover to a lagging node refuses writes.
@@ -73,7 +71,8 @@ func (l *leader) isSequencing() bool {
 	if l.handover == nil {
 		return true
 	}
-	return !l.handover.isLastStage && !isLeaderLeaving(l.engine.view.State) && !l.engine.lacksDiskSpace()
+	return !l.handover.isLastStage && !isLeaderLeaving(l.engine.view.State) && !l.engine.lacksDiskSpace() &&
+		l.engine.log.Memory.Level < api.MemoryExhausted
 }
 
 func isLeaderLeaving(state *metadata.State) bool {
@@ -154,12 +153,8 @@ func (l *leader) advanceBacklogWait(now host.Time) {
 }
 
 func (l *leader) resignIfDue(now host.Time) {
-	if (l.engine.isShuttingDown || l.isOnlyLocalDiskFull(now)) && now >= l.engine.nextHandoverAt {
-		cause := "its disk is full"
-		if l.engine.isShuttingDown {
-			cause = "its process is stopping"
-		}
-		l.beginHandover(now, api.NoNode, cause)
+	if l.engine.isShuttingDown && now >= l.engine.nextHandoverAt {
+		l.beginHandover(now, api.NoNode, "its process is stopping")
 	}
 	l.advanceBacklogWait(now)
 	l.handOverIfMisplaced(now)
@@ -196,24 +191,6 @@ func (l *leader) advanceHandover(now host.Time) bool {
 		h.deadline = now + drainTimeout
 	}
 	return l.isDrained() || now >= h.deadline
-}
-
-// isOnlyLocalDiskFull reports whether the disk lacks space while a successor could accept writes.
-func (l *leader) isOnlyLocalDiskFull(now host.Time) bool {
-	if !l.engine.lacksDiskSpace() {
-		l.diskSpaceAt = now
-	}
-	if now-l.diskSpaceAt <= fullDiskTimeout || l.outage.spaceRefusal != nil {
-		return false
-	}
-	view := &l.engine.view
-	others := l.replicas.GetLive().Without(view.Self)
-	confirming := others
-	if !l.engine.log.IsDiskFull() {
-		confirming = confirming.With(view.Self) // It follows the log within its reserve.
-	}
-	successors := others & view.State.GetTopology().GetNodes() &^ l.progress.GetDiskFull(now)
-	return successors != 0 && 2*confirming.Count() > l.tracker.Nodes.Count()
 }
 
 // selectSuccessors returns the nodes that a switchover may name. If most replicas lag, the leader's link may be the

@@ -57,9 +57,7 @@ type leader struct {
 	startIndex    uint64
 	electedAt     host.Time
 	// isServing is set once the epoch has started and every inherited entry is applied.
-	isServing bool
-	// diskSpaceAt is when the disk last had space, or electedAt.
-	diskSpaceAt host.Time
+	isServing   bool
 	leaseHeldAt host.Time
 	// proof advances only while the lease holds.
 	proof epochProof
@@ -77,14 +75,12 @@ type leader struct {
 	issuer     overload.Issuer
 	// confirmations gives commit.Tracker.ConfirmationDelay.
 	confirmations confirmationMeter
-	// These three tell whether the leader is stalled.
+	health        writeHealth
+	// These two tell whether the leader is stalled.
 	logStall logStall
-	recovery recovery
 	paths    pathCheck
 	// search runs while a stall calls for a successor.
 	search successorSearch
-	// weakReceiptCount grows whenever receipts above the safe index are released to clients.
-	weakReceiptCount uint64
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.
 	interactiveUntil host.Time
 	passCount        int
@@ -95,7 +91,6 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance, dr
 	state, config, last := e.view.State, &e.config, e.log.Last.Index
 	l := &leader{engine: e, inheritance: inheritance, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
 	l.droppedWrites = dropped
-	l.diskSpaceAt = now
 	l.replicas = replicastate.NewTracker(now, state.GetVotingReplicas())
 	l.streams.recycler = e.recycler
 	l.replicas.SetSuspects(e.listSuspects())
@@ -348,7 +343,7 @@ func (l *leader) runPeriodicChecks(now host.Time) {
 	l.tracker.MirrorDelay = l.reviewMirrorDelay()
 	l.advanceMirrorCopies(now)
 	l.checkOutage(now)
-	l.handOverIfStalled(now)
+	l.checkHealth(now)
 }
 
 func (l *leader) reviewGrants(now host.Time) {

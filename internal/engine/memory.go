@@ -1,9 +1,6 @@
 package engine
 
-import (
-	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/metadata"
-)
+import "github.com/tervola/quorate/internal/api"
 
 // A node's memory has no fixed bound for the IDs of the last minutes' writes, and none for the overhead of queued requests.
 // Both shrink once writes are refused. So the leader refuses them while it or a majority is short of memory. A replica in
@@ -28,11 +25,16 @@ func (e *Engine) updateApplyPause() {
 
 // findMemoryRefusal returns nil unless writes must be refused for lack of memory.
 func (l *leader) findMemoryRefusal() *api.Error {
-	switch exhausted := l.outage.memoryExhausted; {
+	switch {
 	case l.engine.log.Memory.Level >= api.MemoryExhausted:
 		return errLeaderMemory
-	case exhausted != 0 && metadata.ContainsMajority(exhausted, l.engine.view.State.GetTopology().GetNodes()):
+	case l.lacksMajorityMemory():
 		return errMajorityMemory
 	}
 	return nil
+}
+
+func (l *leader) lacksMajorityMemory() bool {
+	exhausted := l.outage.memoryExhausted
+	return exhausted != 0 && isDataMajority(l.engine.view.State, exhausted)
 }

@@ -285,8 +285,5 @@ func (l *leader) confirmMirroredWrites(now host.Time, s *stream) {
 	if isSafe || (m.retainer != nil && m.retainer.isRecorded) {
 		*confirmed, m.retainer = m.retainedSequence, nil
 		s.isReplyDue = true
-		if !isSafe {
-			l.weakReceiptCount++
-		}
 	}
 }

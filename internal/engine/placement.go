@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,10 +20,6 @@ const (
 	maxSentInlineScopes = 16
 	// maxNamedScopeUses bounds the elements of metadata.State.ScopeUses for named scopes.
 	maxNamedScopeUses = 512
-	// A leader whose store pressure stays above throttlingPressure for storePressureTimeout is slower than a replica below
-	// sustainablePressure. At throttlingPressure, the credits are a quarter of their maximum.
-	throttlingPressure, sustainablePressure = 0.6, 0.5
-	storePressureTimeout                    = 10 * time.Second
 )
 
 // placement is what a leader tells the control plane, which decides whether another node should lead.
@@ -34,28 +29,10 @@ type placement struct {
 	sentAt map[string]host.Time
 	// usedAt is the same for metadata.State.ScopeUses.
 	usedAt map[metadata.ScopeUse]host.Time
-	// throttledSince is when the leader's store alone began to lower the credits, or 0.
-	throttledSince host.Time
-	// fasterStores is metadata.LogReport.FasterStores.
-	fasterStores api.NodeSet
 	// backlogWait is nil unless a handover waits for a lagging successor.
 	backlogWait *backlogWait
 	// cancelledSuccessor is api.LeaderStatus.CancelledSuccessor.
 	cancelledSuccessor string
-}
-
-func (l *leader) compareStorePressures(now host.Time) {
-	p := &l.placement
-	p.fasterStores = 0
-	if l.engine.config.Store.GetPressure() < throttlingPressure ||
-		l.progress.GetMajorityPressure() >= sustainablePressure {
-		p.throttledSince = 0
-		return
-	}
-	p.throttledSince = cmp.Or(p.throttledSince, now)
-	if now-p.throttledSince >= storePressureTimeout {
-		p.fasterStores = l.progress.SelectBelowPressure(sustainablePressure)
-	}
 }
 
 // handOverIfMisplaced hands over to the most advanced of metadata.View.BetterLeaders that keeps up with the log.
@@ -64,12 +41,13 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 	if view.BetterLeaders == 0 || !l.isServing || l.handover != nil || l.placement.backlogWait != nil {
 		return
 	}
-	healthy := l.replicas.GetLive()
+	healthy := l.replicas.GetLive().With(view.Self) // The leader takes part in the election even if its disk lags.
 	// The leader is about to drop failed nodes from its table grants. A successor would have to await those nodes.
 	if !l.grants.AreCoveredBy(healthy) {
 		return
 	}
-	if successor := l.findMostAdvanced(view.BetterLeaders & healthy &^ l.progress.Applying); successor != api.NoNode {
+	candidates := view.BetterLeaders & healthy &^ l.progress.Applying &^ l.selectRefusing()
+	if successor := l.findMostAdvanced(candidates); successor != api.NoNode {
 		l.engine.host.CountEvent("automatic_handover")
 		l.beginHandover(now, successor, view.BetterLeaderCause)
 	}
@@ -169,7 +147,7 @@ func (e *Engine) reportReplicas(report *metadata.LogReport) {
 		report.Hold = metadata.Hold{}
 		report.LaggingNodes = 0
 		report.UnsettledNodes = ^api.NodeSet(0)
-		report.FasterStores = 0
+		report.AreWritesFailing, report.FasterDisks = false, 0
 		report.SuccessorQuery = metadata.SuccessorQuery{}
 		return
 	}
@@ -178,6 +156,6 @@ func (e *Engine) reportReplicas(report *metadata.LogReport) {
 	report.Hold = e.leader.monitor.GetHold()
 	report.LaggingNodes = replicas.GetNodes() &^ replicas.GetLive()
 	report.UnsettledNodes = replicas.GetUnsettled()
-	report.FasterStores = e.leader.placement.fasterStores
+	report.AreWritesFailing, report.FasterDisks = e.leader.health.failing.isSet(e.leader.checkAt), e.leader.health.fasterDisks
 	report.SuccessorQuery = e.leader.search.query
 }

@@ -99,6 +99,7 @@ func (e *Engine) acceptBatch(from api.NodeID, batch *queuedBatch) {
 		return
 	}
 	l.paths.recordBatch(now, from, batch)
+	l.health.reported.Add(batch.WriteReport)
 	if len(batch.MirroredWrites) > 0 {
 		l.forwardMirroredWrites(now, l.streams.findStream(from, batch.Stream), &batch.RequestBatch)
 	}

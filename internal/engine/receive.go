@@ -73,6 +73,9 @@ func (e *Engine) receiveReplication(from api.NodeID, payload []byte) error {
 }
 
 func (e *Engine) receiveMerge(from api.NodeID, payload []byte) error {
+	if forward.IsPathProbe(payload) {
+		return e.receivePathProbe(from, host.ChannelMerge, payload)
+	}
 	message, err := merge.DecodeMessage(payload)
 	switch {
 	case err != nil || !e.hasRoleIn(message.Epoch):

@@ -153,14 +153,13 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 	}
 	s.reply.Retention.NeedsMirror = l.needsMirror(s)
 	l.confirmMirroredWrites(now, s)
-	var lastIndex, receiptCount uint64
+	var lastIndex uint64
 	if s.weakIndex > safeIndex && l.grants.NeedsTableGrant() {
 		lastIndex = s.weakIndex // The gateway is then recorded no later than the grant.
 	}
 	for i := range s.reply.Responses {
 		if response := &s.reply.Responses[i]; response.IsReceiptAbove(l.batcher.epoch, safeIndex) {
 			lastIndex = max(lastIndex, response.GetAcknowledged().Index)
-			receiptCount++
 		}
 	}
 	if lastIndex == 0 {
@@ -175,7 +174,6 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 		return
 	}
 	if r := l.recipients.requireRecipient(now, s.describeGateway(state), lastIndex); r != nil && r.isRecorded {
-		l.weakReceiptCount += receiptCount
 		return
 	}
 	s.reply.Responses = slices.DeleteFunc(s.reply.Responses, func(response api.Response) bool {

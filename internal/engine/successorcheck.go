@@ -14,10 +14,12 @@ const (
 	// passageProbeInterval separates the probes of a query without a rate.
 	passageProbeInterval  = time.Second
 	passageAnswerLifetime = 2 * passageProbeInterval
-	// The probes of a query with a rate carry rateProbeDuration of the log, and must be answered within that time. They
-	// load links that may be full already, so they are rateProbeInterval apart.
-	rateProbeDuration, rateProbeInterval = time.Second, 30 * time.Second
-	// maxRateProbeBytes keeps a probe well below host.MaxMessageBytes.
+	// The probes of a query with a rate carry minTransferDuration of that rate, or more on a long path, whose connection
+	// needs slowStartRoundTrips to reach it. They load links that may be full already, so they are rateProbeInterval apart.
+	minTransferDuration, maxTransferDuration = 250 * time.Millisecond, time.Second
+	slowStartRoundTrips                      = 8
+	rateProbeInterval                        = 30 * time.Second
+	// maxRateProbeBytes keeps a probe well below host.MaxMessageBytes. A smaller probe has less time.
 	maxRateProbeBytes = 4 << 20
 )
 
@@ -33,15 +35,32 @@ type successorCheck struct {
 	// These hold the time until which each node's last answer counts. Only rateAnswers counts for a query with a rate.
 	// It lasts too long to show that the log still passes, so a query without a rate needs the other two.
 	logAnswers, gatewayAnswers, rateAnswers [api.MaxMembers]host.Time
+	// A query with a rate starts with a tiny probe, which measures the round trip. unanswered holds the nodes that have not
+	// returned it. Each other one has got a probe of peerRate, which it must answer by its element of transferDeadlines.
+	unanswered        api.NodeSet
+	peerRate          float64
+	transferDeadlines [api.MaxMembers]host.Time
 }
 
 // recordLogAnswer takes an answer on the log's connections, which does not say which probe it follows. Like a gateway's
-// answer, it counts until that of the next probe is overdue.
-func (c *successorCheck) recordLogAnswer(now host.Time, from api.NodeID) {
-	c.logAnswers[from] = now + passageAnswerLifetime
-	if c.rateProbedAt > c.passageProbedAt && now-c.rateProbedAt <= rateProbeDuration {
-		c.rateAnswers[from] = now + rateProbeInterval + rateProbeDuration
+// answer, it counts until that of the next probe is overdue. It returns the size of the node's next probe, or 0.
+func (c *successorCheck) recordLogAnswer(now host.Time, from api.NodeID) (byteCount int) {
+	if !c.unanswered.Contains(from) {
+		c.logAnswers[from] = now + passageAnswerLifetime
+		if c.rateProbedAt > c.passageProbedAt && now <= c.transferDeadlines[from] {
+			c.rateAnswers[from] = now + rateProbeInterval + maxTransferDuration
+		}
+		return 0
 	}
+	c.unanswered = c.unanswered.Without(from)
+	roundTrip := now - c.rateProbedAt
+	if roundTrip > maxTransferDuration/2 {
+		return 0
+	}
+	duration := min(max(slowStartRoundTrips*roundTrip, minTransferDuration), maxTransferDuration)
+	probeBytes := min(max(c.peerRate*duration.Seconds(), pathProbeBytes), maxRateProbeBytes)
+	c.transferDeadlines[from] = now + roundTrip + min(time.Duration(probeBytes/c.peerRate*float64(time.Second)), maxTransferDuration)
+	return int(probeBytes)
 }
 
 // getProbeTime returns the earliest time for the next probes. Those of one kind wait for the answers to the other kind.
@@ -62,25 +81,23 @@ func (e *Engine) advanceSuccessorCheck(now host.Time) (deadline host.Time) {
 	if peers == 0 {
 		return math.MaxInt64
 	}
-	if now >= c.getProbeTime(hasRate) {
-		if hasRate {
-			c.rateProbedAt = now
-		} else {
-			c.passageProbedAt = now
-		}
-		encodeProbe := func(byteCount float64) []byte {
-			byteCount = min(max(byteCount, pathProbeBytes), maxRateProbeBytes)
-			return forward.EncodePathProbe(forward.PathProbe{Epoch: e.view.State.Epoch, PaddingBytes: int(byteCount)})
-		}
-		logProbe := encodeProbe(float64(query.LogRate) * rateProbeDuration.Seconds() / float64(peers.Count()))
-		gatewayProbe := encodeProbe(0)
+	if now < c.getProbeTime(hasRate) {
+		return c.getProbeTime(hasRate)
+	}
+	sendProbes := func(channel host.Channel, byteCount int) {
+		probe := forward.EncodePathProbe(forward.PathProbe{Epoch: e.view.State.Epoch, PaddingBytes: byteCount})
 		for node := range peers.All() {
-			e.host.Send(node, host.ChannelReplication, logProbe)
-			// A query with a rate concerns only the log, and its links have no capacity to spare.
-			if !hasRate {
-				e.host.Send(node, host.ChannelReply, gatewayProbe)
-			}
+			e.host.Send(node, channel, probe)
 		}
+	}
+	if hasRate {
+		// Such a query concerns only the log, and its links have no capacity to spare.
+		c.rateProbedAt, c.unanswered, c.peerRate = now, peers, float64(query.LogRate)/float64(peers.Count())
+		sendProbes(host.ChannelReplication, 1)
+	} else {
+		c.passageProbedAt, c.unanswered = now, 0
+		sendProbes(host.ChannelReplication, pathProbeBytes)
+		sendProbes(host.ChannelReply, pathProbeBytes)
 	}
 	return c.getProbeTime(hasRate)
 }
@@ -99,22 +116,31 @@ func (c *successorCheck) selectReached(now host.Time, query metadata.SuccessorQu
 	return reached
 }
 
-// passesSuccessorCheck returns metadata.LogReport.PassesSuccessorCheck.
+// passesSuccessorCheck returns metadata.LogReport.PassesSuccessorCheck. The election does not examine the fitness of a
+// named successor, and a stalled leader may get no confirmation that reports it.
 func (e *Engine) passesSuccessorCheck(now host.Time) bool {
 	query := e.view.SuccessorQuery
-	return query.Nodes != 0 && isDataMajority(e.view.State, e.successorCheck.selectReached(now, query).With(e.view.Self))
+	canAcceptWrites := !e.isShuttingDown && !e.lacksDiskSpace() && e.log.Memory.Level < api.MemoryExhausted
+	return query.Nodes != 0 && canAcceptWrites &&
+		isDataMajority(e.view.State, e.successorCheck.selectReached(now, query).With(e.view.Self))
 }
 
-// receivePathProbe takes a probe that a gateway has returned, or one of the log's connections. Only small confirmations
-// travel against the log, so the answer to a probe on those has no padding.
+// receivePathProbe takes a probe that a gateway has returned, or one on the connections of the log or of a merge. Only
+// small messages travel against the data of those, so the answer to a probe has no padding.
 func (e *Engine) receivePathProbe(from api.NodeID, channel host.Channel, payload []byte) error {
 	probe, err := forward.DecodePathProbe(payload)
 	switch now := e.host.Now(); {
 	case err != nil || probe.Epoch != e.view.State.Epoch || from >= api.MaxMembers:
-	case channel == host.ChannelReplication && probe.PaddingBytes > 0:
+	case channel != host.ChannelRequest && probe.PaddingBytes > 0:
 		e.host.Send(from, channel, forward.EncodePathProbe(forward.PathProbe{Epoch: probe.Epoch}))
 	case channel == host.ChannelReplication:
-		e.successorCheck.recordLogAnswer(now, from)
+		if byteCount := e.successorCheck.recordLogAnswer(now, from); byteCount > 0 {
+			e.host.Send(from, channel, forward.EncodePathProbe(forward.PathProbe{Epoch: probe.Epoch, PaddingBytes: byteCount}))
+		}
+	case channel == host.ChannelMerge:
+		if e.leader != nil {
+			e.leader.search.mergeTargets = e.leader.search.mergeTargets.With(from)
+		}
 	case e.leader != nil:
 		e.leader.paths.recordSuccess(now, from)
 	default:

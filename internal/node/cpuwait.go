@@ -16,6 +16,9 @@ type cpuReader struct {
 	// threads holds the last reading of each thread ID.
 	threads          map[int]procfs.ProcSchedstat
 	running, waiting time.Duration
+	// cpus holds the last reading of each CPU.
+	cpus               map[int64]procfs.CPUStat
+	busy, stolen, idle time.Duration
 }
 
 func (r *cpuReader) addReading(threads map[int]procfs.ProcSchedstat) {
@@ -44,13 +47,27 @@ func readThreads() map[int]procfs.ProcSchedstat {
 // readCPUTimes implements control.Config.ReadCPUTimes. It returns zeros where the kernel keeps no such statistics.
 func (r *cpuReader) readCPUTimes() control.CPUTimes {
 	r.addReading(readThreads())
-	times := control.CPUTimes{Running: r.running, Waiting: r.waiting, CoreCount: uint64(runtime.GOMAXPROCS(0))}
+	coreLimit := min(float64(runtime.GOMAXPROCS(0)), findCPUQuota(listCPUGroups()))
+	times := control.CPUTimes{Running: r.running, Waiting: r.waiting, CoreLimit: coreLimit}
 	if files, err := procfs.NewDefaultFS(); err == nil {
 		statistics, _ := files.Stat()
-		total := statistics.CPUTotal
-		busySeconds := total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
-		times.MachineBusy = time.Duration(busySeconds * float64(time.Second))
-		times.MachineStolen = time.Duration(total.Steal * float64(time.Second))
+		r.addMachineReading(statistics.CPU, readAffinity())
+		times.MachineBusy, times.MachineStolen, times.MachineIdle = r.busy, r.stolen, r.idle
 	}
 	return times
+}
+
+// addMachineReading sums the growth on the CPUs on which the process may run, which can change.
+func (r *cpuReader) addMachineReading(cpus map[int64]procfs.CPUStat, isAllowed func(cpuIndex int) bool) {
+	toDuration := func(seconds float64) time.Duration { return time.Duration(max(seconds, 0) * float64(time.Second)) }
+	getBusySeconds := func(cpu procfs.CPUStat) float64 { return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ }
+	getIdleSeconds := func(cpu procfs.CPUStat) float64 { return cpu.Idle + cpu.Iowait + cpu.Nice }
+	for index, current := range cpus {
+		if previous, isKnown := r.cpus[index]; isKnown && isAllowed(int(index)) {
+			r.busy += toDuration(getBusySeconds(current) - getBusySeconds(previous))
+			r.stolen += toDuration(current.Steal - previous.Steal)
+			r.idle += toDuration(getIdleSeconds(current) - getIdleSeconds(previous))
+		}
+	}
+	r.cpus = cpus
 }

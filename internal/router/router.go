@@ -141,6 +141,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 		// Unsent replies may reach twice their budget.
 		OutputBudgetBytes: options.scaleBudget(2*outputBudgetBytes) / 2,
 	}, &backend{r.forwarder, newFeed(r), r})
+	r.forwarder.gateway.ReportWrites(&r.service.Writes)
 	r.server = respserver.New(r.service, respserver.Config{
 		Version: options.Version, DescribeProcess: r.describeProcess, HasLittleMemory: true, IsOnlyAddress: true,
 		ReadBufferBytes: readBufferBytes,

@@ -69,7 +69,9 @@ type RequestBatch struct {
 	SharesLeaderMachine bool
 	// MirroredWrites holds writes whose receipts had Retention.NeedsMirror.
 	MirroredWrites []RetainedWrite
-	Requests       []api.Request
+	// WriteReport is zero in most batches, and in all before api.ClusterVersion6.
+	WriteReport overload.WriteReport
+	Requests    []api.Request
 	// operations backs the Operations of a decoded batch's Requests.
 	operations []api.Operation
 }

@@ -10,12 +10,14 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/slicepool"
 	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/flow/overload"
 )
 
 // A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
 //
-//	batch     = version router run number epoch sequence state_version deferral_count flags [writes]
+//	batch     = version router run number epoch sequence state_version deferral_count flags [writes] [report]
 //	            reserved reserved operation_count request_count request...
+//	report    = write_count refused_count late_count
 //	request   = kind tag session id[16] user scope credential [author] [identity] ( write | read )      by kind
 //	author    = name credential right table                                 if kind has authorFlag
 //	identity  = fingerprint:u64 since contact
@@ -30,7 +32,7 @@ const (
 	formatVersion     = 5
 	minRequestBytes   = 20
 	minOperationBytes = 4
-	maxHeaderBytes    = 141
+	maxHeaderBytes    = 171
 	maxAuthorBytes    = 20 // Without the two names.
 	authorFlag        = 0x80
 	// arrivalFlag, cancelsIDFlag (api.Request.CancelsID) and noDeleteFlag (RequiresNoDelete) belong to a write.
@@ -55,6 +57,9 @@ const flagAcceptsWaiting byte = 64
 
 // Only flagMirroredWrites is followed by writes.
 const flagEnforcesRetention, flagSharesLeaderMachine, flagMirroredWrites byte = 8, 16, 32
+
+// flagWriteReport is followed by RequestBatch.WriteReport.
+const flagWriteReport byte = 128
 
 // testFormatMarker precedes a batch in api.TestClusterVersion. Another build reads it as an unknown version.
 const testFormatMarker = 0xfe
@@ -116,10 +121,14 @@ func AppendRequests(buffer []byte, batch *RequestBatch) []byte {
 		encodeFlag(batch.IsUnanswered, flagUnanswered) | encodeFlag(batch.AcceptsWaiting, flagAcceptsWaiting) |
 		encodeFlag(batch.EnforcesRetention, flagEnforcesRetention) |
 		encodeFlag(batch.SharesLeaderMachine, flagSharesLeaderMachine) |
-		encodeFlag(len(batch.MirroredWrites) > 0, flagMirroredWrites)
+		encodeFlag(len(batch.MirroredWrites) > 0, flagMirroredWrites) |
+		encodeFlag(batch.WriteReport != overload.WriteReport{}, flagWriteReport)
 	buffer = append(wire.AppendUint(buffer, batch.DeferralCount), flags)
 	if len(batch.MirroredWrites) > 0 {
 		buffer = appendRetainedWrites(buffer, batch.MirroredWrites)
+	}
+	if flags&flagWriteReport != 0 {
+		buffer = appendWriteReport(buffer, batch.WriteReport)
 	}
 	buffer = wire.AppendUint(wire.AppendUint(buffer, reservedValue), reservedValue)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
@@ -194,8 +203,7 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 		DeferralCount: reader.Uint(),
 	}
 	batch.ClusterVersion = clusterVersion
-	flags := readEnum(reader, flagServedInteractive|flagAcceptsNames|flagUnanswered|flagAcceptsWaiting|
-		flagEnforcesRetention|flagSharesLeaderMachine|flagMirroredWrites)
+	flags := reader.Byte()
 	batch.HasServedInteractive = flags&flagServedInteractive != 0
 	batch.IsUnanswered = flags&flagUnanswered != 0
 	batch.AcceptsWaiting = flags&flagAcceptsWaiting != 0
@@ -203,6 +211,9 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 	batch.SharesLeaderMachine = flags&flagSharesLeaderMachine != 0
 	if flags&flagMirroredWrites != 0 {
 		batch.MirroredWrites = readRetainedWrites(reader)
+	}
+	if flags&flagWriteReport != 0 {
+		batch.WriteReport = readWriteReport(reader)
 	}
 	_, _ = reader.Uint(), reader.Uint() // The reserved fields.
 	operationCount = reader.Count(minOperationBytes)

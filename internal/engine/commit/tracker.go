@@ -63,7 +63,7 @@ type Tracker struct {
 
 	// WaitingCount is the number of requests that have not been answered.
 	WaitingCount int
-	// FailedWriteCount counts the writes that have timed out, or that were refused because too few nodes confirm.
+	// FailedWriteCount counts the writes that have timed out, or that were refused for lack of capacity or confirmations.
 	FailedWriteCount uint64
 	// Nodes is the set of data nodes.
 	Nodes api.NodeSet

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -32,6 +33,17 @@ func (p *Progress) GetMajorityPressure() float64 {
 func (p *Progress) SelectBelowPressure(limit float64) (nodes api.NodeSet) {
 	for node := range p.states.GetLive().Without(p.state.Leader).All() {
 		if p.replicas[node].getPressure() < limit {
+			nodes = nodes.With(node)
+		}
+	}
+	return nodes
+}
+
+// SelectAppliedAhead returns the replicas whose store is ahead of the leader's by over minLead of the log.
+func (p *Progress) SelectAppliedAhead(minLead time.Duration) (nodes api.NodeSet) {
+	leaderAge, _ := p.log.frameTimes.findAge(p.log.Applied.Index + 1)
+	for node := range p.nodes.Without(p.state.Leader).All() {
+		if age, _ := p.log.frameTimes.findAge(p.Applied[node]); leaderAge-age > minLead {
 			nodes = nodes.With(node)
 		}
 	}

@@ -80,11 +80,12 @@ func (r *replica) hasOwnCause(lag time.Duration) bool {
 	return r.IsDiskSlow || r.IsDiskFull || r.Rebuilding || r.AwaitsControlState || lag <= 3*r.WriteDuration
 }
 
-// SelectUnimpaired returns the replicas that count toward rules, and that keep up or would with a working link.
-func (p *Progress) SelectUnimpaired(now host.Time) (nodes api.NodeSet) {
+// SelectUnimpaired returns the replicas that count toward rules, and that lag by at most maxLag or would with a
+// working link.
+func (p *Progress) SelectUnimpaired(now host.Time, maxLag time.Duration) (nodes api.NodeSet) {
 	for node := range p.nodes.Without(p.state.Leader).All() {
 		r, lag := &p.replicas[node], p.states.GetLag(now, node)
-		if r.member.CaughtUp && (lag <= replicastate.MaxLiveLag || !r.hasOwnCause(lag)) {
+		if r.member.CaughtUp && (lag <= maxLag || !r.hasOwnCause(lag)) {
 			nodes = nodes.With(node)
 		}
 	}

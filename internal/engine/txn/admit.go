@@ -36,6 +36,7 @@ func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
 		}
 	}
 	if err := s.checkCapacity(); err != nil {
+		s.tracker.FailedWriteCount++
 		return err
 	}
 	if !writeScope.Monitor.Unreachable {
@@ -50,6 +51,9 @@ func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
 	return api.Errorf(api.CodeRefused, "the floor %s is unreachable: not confirming in time: %s", writeScope.GetFloor(),
 		cause)
 }
+
+// GetClientWriteCount returns the number of clients' writes that have been logged.
+func (s *Sequencer) GetClientWriteCount() uint64 { return s.clientWriteCount }
 
 // checkCapacity returns the reason to log nothing for a client now, or nil.
 func (s *Sequencer) checkCapacity() *api.Error {

@@ -83,6 +83,7 @@ func New(serviceConfig service.Config, config Config) (*service.Service, *Backen
 		}
 	}
 	b.Gateway = gateway.New(gatewayConfig)
+	b.ReportWrites(&b.service.Writes)
 	return b.service, b
 }
 

@@ -46,6 +46,7 @@ func (a *Access) MustRefuse(admission *Admission, inputDelay time.Duration) bool
 // CountRefusal follows MustRefuse, once call has been parsed.
 func (a *Access) CountRefusal(admission *Admission, call *gateway.Call) {
 	admission.share.CountRefusal(&call.Request, call.BufferBytes)
+	a.service.Writes.CountRefusal(&call.Request)
 	code := api.CodeRefused
 	if HasClientID(call) {
 		code = api.CodeUnknown

@@ -78,6 +78,8 @@ type Service struct {
 	// InputPool bounds the buffers of incomplete requests, and Output the unsent replies.
 	InputPool fairshare.Pool
 	Output    OutputBudget
+	// Writes is for gateway.Gateway.ReportWrites.
+	Writes overload.WriteMeter
 
 	config                                      Config
 	backend                                     Backend
@@ -153,6 +155,10 @@ func (s *Service) Advance() host.Time {
 	s.inbox = s.spareInbox
 	s.mutex.Unlock()
 	deadline := s.advanceOverload()
+	s.Writes.Advance(s.ReadClock())
+	for _, next := range calls {
+		s.Writes.CountStart(&next.Call.Ticket)
+	}
 	s.startCalls(calls)
 	clear(calls)
 	s.spareInbox = calls[:0]

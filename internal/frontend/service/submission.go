@@ -37,6 +37,7 @@ func (s *Service) QueueCalls(calls []Submission) (needsWakeup bool) {
 // FinishCall makes a completed call's response final. It runs on the loop.
 func (s *Service) FinishCall(call *gateway.Call, isFromClient bool, login *LoginReview) {
 	response := &call.Response
+	s.Writes.CountAnswer(&call.Ticket, response.Error)
 	if response.Error == nil {
 		if err := CheckRead(s.GetState(), &call.Request); err != nil {
 			if isFromClient && err.Code == api.CodeNoPerm {

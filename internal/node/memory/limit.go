@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/moby/sys/mountinfo"
-	"github.com/prometheus/procfs"
+
+	"github.com/tervola/quorate/internal/base/cgroup"
 )
 
 // DetectTotalBytes returns the least of the machine's memory, and of the limits of the process's control groups.
@@ -17,7 +17,8 @@ func DetectTotalBytes() int64 {
 	// Each is 0 if it is unknown or unlimited.
 	machineBytes, _ := memlimit.FromSystem()
 	groupBytes, _ := memlimit.FromCgroup()
-	return cmp.Or(findLeastLimit(int64(machineBytes), int64(groupBytes), findGroupLimit(listGroups()).byteCount), FullSizeBytes)
+	group := findGroupLimit(cgroup.ListDirectories(cgroup.Unified))
+	return cmp.Or(findLeastLimit(int64(machineBytes), int64(groupBytes), group.byteCount), FullSizeBytes)
 }
 
 // findLeastLimit ignores the limits that are 0.
@@ -28,29 +29,6 @@ func findLeastLimit(limits ...int64) (least int64) {
 		}
 	}
 	return least
-}
-
-// listGroups returns the directories of the process's control group of version 2, and of its visible ancestors.
-func listGroups() (directories []string) {
-	process, err := procfs.Self()
-	if err != nil {
-		return nil
-	}
-	groups, _ := process.Cgroups()
-	mounts, _ := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup2"))
-	for _, group := range groups {
-		for _, mount := range mounts {
-			path, err := filepath.Rel(mount.Root, group.Path)
-			if group.HierarchyID != 0 || err != nil || !filepath.IsLocal(path) {
-				continue
-			}
-			for ; path != "."; path = filepath.Dir(path) {
-				directories = append(directories, filepath.Join(mount.Mountpoint, path))
-			}
-			directories = append(directories, mount.Mountpoint)
-		}
-	}
-	return directories
 }
 
 // groupLimit is the memory.max or the memory.high of a control group. Above the second, the kernel stalls the process.

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+
+	"github.com/tervola/quorate/internal/base/cgroup"
 )
 
 // The files stay open, so that a measurement needs no free descriptor. One that the system lacks is nil.
@@ -15,7 +17,7 @@ var (
 		return file
 	})
 	getLimitingGroup = sync.OnceValues(func() (limitBytes int64, statistics *os.File) {
-		group := findGroupLimit(listGroups())
+		group := findGroupLimit(cgroup.ListDirectories(cgroup.Unified))
 		if group.directory != "" {
 			statistics, _ = os.Open(filepath.Join(group.directory, "memory.stat"))
 		}

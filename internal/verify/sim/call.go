@@ -84,6 +84,7 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 	c.Done = func(*gateway.Call) {
 		c.completedAt = s.now
 		c.Ticket.Release(c.Response.Error)
+		n.writeMeter.CountAnswer(&c.Ticket, c.Response.Error)
 		p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
 		o.completedCalls = append(o.completedCalls, c)
 		s.tracef("%s: %v", n, c)

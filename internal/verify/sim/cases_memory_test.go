@@ -11,14 +11,13 @@ import (
 
 func (s *scenario) setMemoryState(names string, state api.MemoryState) {
 	for _, n := range s.getNodes(names) {
-		p := n.process
-		p.engineHost.Post(func() { p.engine.SetMemoryState(state) })
+		n.setMemoryState(state)
 	}
 	s.runFor(time.Second)
 }
 
 func TestWritesAreRefusedWhileTheLeaderOrAMajorityLacksMemory(t *testing.T) {
-	for names, expected := range map[string]string{"a1": "the leader's memory budget", "a2,a3": "budget of most data nodes"} {
+	for names, expected := range map[string]string{"a1,a2": "the leader's memory budget", "a2,a3": "budget of most data nodes"} {
 		t.Run(names, func(t *testing.T) {
 			s := newScenario(t, threeNodes)
 			s.commitWrite("majority", newPut("bookings", "k", "1"))

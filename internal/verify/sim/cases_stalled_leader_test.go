@@ -150,7 +150,7 @@ func TestLeaderOnASaturatedLinkIsReplaced(t *testing.T) {
 				forEachSeed(t, func(t *testing.T) {
 					s := startStallScenario(t, members, "strict")
 					s.network.limitUplink(s.findLeader(), linkFactor*writeRate)
-					require.NotEqual(t, "a1", s.requireOneReplacement(10*time.Second))
+					require.NotEqual(t, "a1", s.requireOneReplacement(maxReplacementTime))
 				})
 			})
 		}
@@ -169,21 +169,19 @@ func TestLeaderOnASaturatedLinkIsReplacedBetweenDistantGroups(t *testing.T) {
 	})
 }
 
-// A failover on links with little spare bandwidth delays the log too, and another election would repeat that.
-func TestSaturatedLeaderStaysLongerAfterAnElection(t *testing.T) {
+// An election is no reason to keep a leader whose link is slower than the others'.
+func TestSaturatedLeaderIsReplacedAfterAnElection(t *testing.T) {
 	s := startStallScenario(t, threeNodes, "strict")
 	s.requireSuccess(s.startCall("a1", api.Request{Kind: api.KindSwitchover, Key: []byte("a2")}))
 	s.waitForLeader(s.waitForLaterEpoch(s.state.Epoch))
 	s.network.limitUplink(s.findNode("a2"), 0.8*writeRate)
-	_, leaders := s.observeWrites(15 * time.Second)
-	require.Empty(t, leaders)
-	require.NotEqual(t, "a2", s.requireOneReplacement(12*time.Second))
+	require.NotEqual(t, "a2", s.requireOneReplacement(maxReplacementTime))
 }
 
-func TestStalledLeaderStaysWhileWeakScopesCommit(t *testing.T) {
+func TestStalledLeaderStaysWhileOnlyWeakScopesAreUsed(t *testing.T) {
 	for _, gateway := range []string{"a1", "a3"} {
 		t.Run(gateway, func(t *testing.T) {
-			s := startStallScenario(t, threeNodes, "async", "majority")
+			s := startStallScenario(t, threeNodes, "async")
 			s.gateway = gateway
 			s.confineLog("a1")
 			longestGap, leaders := s.observeWrites(8 * time.Second)
@@ -270,14 +268,21 @@ func TestPauseOfTheLeadersEngineIsNoBlockedPath(t *testing.T) {
 	})
 }
 
-func TestLeaderStaysWhileNoWriteFails(t *testing.T) {
-	s := startStallScenario(t, threeNodes, "MAJORITY CLUSTER ABORT ON (timeout=30s)")
-	leader := newNodeSet(s.findLeader())
-	s.network.addFault(&linkFault{
-		matches: matchChannels(selectOutbound(leader), host.ChannelReplication), delay: 1500 * time.Millisecond,
-	})
-	_, leaders := s.observeWrites(8 * time.Second)
-	require.Empty(t, leaders)
+func TestLeaderThatOnlyDelaysWritesIsReplacedUnlessHandoversAreOff(t *testing.T) {
+	for handsOver, expectedEpoch := range map[bool]uint64{true: 2, false: 1} {
+		t.Run(fmt.Sprint(handsOver), func(t *testing.T) {
+			config := newLoadConfig(threeNodes)
+			config.control.HandsOverWhenSlow = handsOver
+			s := startLoadScenario(t, config, "a3", "MAJORITY CLUSTER ABORT ON (timeout=30s)")
+			s.runFor(time.Second)
+			leader := newNodeSet(s.findLeader())
+			s.network.addFault(&linkFault{
+				matches: matchChannels(selectOutbound(leader), host.ChannelReplication), delay: 1500 * time.Millisecond,
+			})
+			s.runFor(8 * time.Second)
+			require.Equal(t, expectedEpoch, s.state.Epoch)
+		})
+	}
 }
 
 // Without the backoff there would be an election about every 3 s. The probes pass, so the successors seem to work.
@@ -286,7 +291,7 @@ func TestElectionsBackOffWhileEveryLeaderStalls(t *testing.T) {
 	s.value = "v"
 	s.dropMessages(func(m *message) bool { return m.channel == host.ChannelReplication && !forward.IsPathProbe(m.payload) })
 	_, leaders := s.observeWrites(time.Minute)
-	require.Len(t, leaders, 4) // After about 3, 6, 16 and 36 s.
+	require.Len(t, leaders, 4) // After about 2, 4, 14 and 34 s.
 	s.network.removeAllFaults()
 	s.requireConvergence()
 }

@@ -32,23 +32,28 @@ func TestStorePressureOfReplicasLowersTheCreditsOnlyIfEveryMajorityHasIt(t *test
 	require.Less(t, measureServiceTime(), overload.MaxServiceTime/100)
 }
 
+// The pressure lowers the credits, so that the writes wait at their gateway.
 func TestLeaderHandsOverOnlyIfAMajorityOfStoresKeepsUp(t *testing.T) {
-	s := startPlacementScenario(t, threeByThree, "")
+	config := newScenarioConfig(threeByThree, scaleSpareRate)
+	config.control.HandsOverWhenSlow = true
+	config.diskDelay = 10 * time.Millisecond
+	s := startScenario(t, config)
+	s.output = nil
 	setPressures := func(names string, pressure float64) {
 		for _, n := range s.getNodes(names) {
 			n.storePressure = pressure
 		}
 	}
-	setPressures("a1,a2,a3,b1,b2,b3", 0.7)
-	s.runWrites("c1", "majority", 15*time.Second)
+	setPressures("a1,a2,a3,b1,b2,b3", 0.9)
+	s.offerWrites("c1", "majority", 2, 4*time.Second)
 	s.requireLeader(1, "a")
 
 	setPressures("b1,b2,b3", 0.4)
-	s.runWrites("c1", "majority", 5*time.Second)
-	s.requireLeader(1, "a")
-	for _, write := range s.runWrites("c1", "majority", 20*time.Second) {
+	s.offerWrites("c1", "majority", 2, maxReplacementTime)
+	s.requireLeader(2, "b,c")
+	for _, write := range s.offerWrites("c1", "majority", 1, time.Second) {
 		s.requireSuccess(write)
 	}
 	s.requireLeader(2, "b,c")
-	require.Equal(t, overload.MaxServiceTime, s.getServiceTime("c1"))
+	require.InEpsilon(t, overload.MaxServiceTime, s.getServiceTime("c1"), 0.01)
 }

@@ -44,6 +44,9 @@ func TestRemovalDoesNotCommitMajorityWriteOnHalfOfTheNodes(t *testing.T) {
 			s.findNode(test.removed).isRemovalRequested = true
 			s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: test.removed}, nil)
 			s.runFor(test.delay)
+			// The first sufficient set of seal reports decides the election, and must include that of a1.
+			others := ^newNodeSet(s.findNode("a1"))
+			s.network.addFault(&linkFault{matches: matchOneWay(others, others), delay: 10 * time.Millisecond})
 			s.requireNotAppliedAfterRestart("a1")
 		})
 	}

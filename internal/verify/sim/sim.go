@@ -147,6 +147,8 @@ func (s *simulation) runRandomFaults(clients *workload) {
 		s.requireServiceWithoutOneNode()
 	} else if s.random.drawBool(0.5) {
 		s.requireGroupFloor()
+	} else if s.config.hasMemoryFaults() {
+		s.requireServiceWithoutLeaderMemory()
 	}
 	s.healAndCheck()
 }

@@ -48,6 +48,7 @@ func (p *process) readSockets() {
 		p.gatewayHost.Post(func() {
 			if slices.Contains(p.calls, c) {
 				p.admission.admitCall(c)
+				p.countArrival(c)
 			}
 		})
 	}
@@ -101,4 +102,15 @@ func (f *faultInjector) pauseCluster(*node) {
 			p.setAllPaused(false)
 		}
 	})
+}
+
+// countArrival follows the admission of c.
+func (p *process) countArrival(c *call) {
+	meter := p.node.writeMeter
+	meter.Advance(p.gatewayHost.Now())
+	if c.Ticket.IsCounted() {
+		meter.CountStart(&c.Ticket)
+	} else {
+		meter.CountRefusal(&c.Request)
+	}
 }
