@@ -25,9 +25,9 @@ Every node keeps the log, and not two as [for a rebuild](rebuild-convergence.md)
 
 ## How much
 
-Beyond `log_retention`, the log takes at most as much as it leaves free above four times the reserve of its own disk. The rule has no state and needs no coordination: N nodes on one disk leave 1/(N+1) of its spare space,
+Beyond `log_retention`, the log takes at most as much as it leaves free above twice the reserve of its own disk. The rule has no state and needs no coordination: N nodes on one disk leave 1/(N+1) of its spare space,
 and the log shrinks within a second when the store grows. A rebuild's rule, three quarters of the space at the start, would let two nodes fill a shared disk.
-The margin is above the level at which a store begins to save space.
+With the default reserve, that margin is the level at which a store begins to save space. Four times the reserve, the first choice, was 40% of a small disk.
 
 `max_log_retention` bounds what does not depend on free space. Its default of 256 GiB is two hours at the peak, about the duration of a rebuild at 2 TB. That is 4,096 segments, with no open descriptor, and 8 KiB of index each.
 A log of 4,099 small segments opened in 0.8 s on a busy machine; recovery reads two blocks of each, whatever its size. A repair and a move of the log read all of it.

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -70,10 +69,13 @@ func (l *Log) Trim(now host.Time, limits TrimLimits) {
 			if base.Index > l.Base.Index {
 				l.Base = base
 			}
-			if released := members &^ l.selectServable(members); released != 0 && l.options.MaxRetainBytes > l.options.RetainBytes {
+			if l.options.MaxRetainBytes <= l.options.RetainBytes {
+				return
+			}
+			for node := range (members &^ l.selectServable(members)).All() {
 				l.host.CountEvent("member_log_released")
 				l.host.Logger().Warn("trimmed entries that a member may lack, because the log has reached max_log_retention "+
-					"or its share of the disk", "nodes", slices.Collect(released.All()), "max_bytes", maxRetainBytes,
+					"or its share of the disk", "member", node, "max_bytes", maxRetainBytes,
 					"disk_full", limits.DiskFull)
 			}
 		})
