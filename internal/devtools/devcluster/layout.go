@@ -25,9 +25,10 @@ const (
 )
 
 // These defaults fit ten nodes on one machine.
-const defaultLogRetention, defaultMaxLogRetention config.ByteSize = 1 << 30, 16 << 30
-
-var defaultSettings = []string{"block_cache=256MiB"}
+const (
+	defaultLogRetention, defaultMaxLogRetention config.ByteSize = 1 << 30, 16 << 30
+	maxDefaultBlockCacheBytes                                   = 256 << 20
+)
 
 // Manifest is the contents of cluster.json.
 type Manifest struct {
@@ -155,7 +156,11 @@ func listNames(nodes []config.Node, areReadReplicas bool) (names []string) {
 func (o *Options) buildConfig(nodes []config.Node) (*config.Config, error) {
 	result := &config.Config{Nodes: nodes, Tuning: config.NewDefaultTuning()}
 	tuning := &result.Tuning
-	err := tuning.ApplySettings(slices.Concat(defaultSettings, o.Settings))
+	err := tuning.ApplySettings(o.Settings)
+	// A cache above its share of the memory budget would take the space of the indexes.
+	if tuning.BlockCache == 0 && tuning.GetMemoryBudget().BlockCacheBytes > maxDefaultBlockCacheBytes {
+		tuning.BlockCache = maxDefaultBlockCacheBytes
+	}
 	if tuning.LogRetention == nil {
 		tuning.MaxLogRetention = cmp.Or(tuning.MaxLogRetention, new(defaultMaxLogRetention))
 		tuning.LogRetention = new(min(defaultLogRetention, *tuning.MaxLogRetention))
