@@ -26,4 +26,6 @@ type ReadOptions struct {
 	Spilled bool
 	// MemoryOnly returns ErrNotInMemory in place of a read that may wait for the disk.
 	MemoryOnly bool
+	// SharesMemory lets the values of one batch that have it share an allocation, for a caller that drops them together.
+	SharesMemory bool
 }

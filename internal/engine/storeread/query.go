@@ -122,6 +122,7 @@ func (p *Page) readTargets(source storage.RowReader, table api.TableID, request 
 	byteLimit, byteCount := getPageByteLimit(request), 0
 	readOptions := storedvalue.ReadOptions{Spilled: options.Spilled, MaxValueBytes: byteLimit}
 	batchOptions := readOptions
+	batchOptions.SharesMemory = true
 	batchOptions.MaxValueBytes = min(max(byteLimit/rowsPerBatch, minBatchedRowBytes), byteLimit)
 	p.Targets = make([]storage.RowRead, 0, min(len(p.Rows), rowsPerBatch))
 	for start := 0; start < len(p.Rows); start += rowsPerBatch {

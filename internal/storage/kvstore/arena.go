@@ -161,9 +161,12 @@ func (a *arena) visitValue(r record, visit func(value []byte) error) error {
 
 // prefetchKeys starts to load the headers of records and the next cache line.
 func (a *arena) prefetchKeys(records []record) {
+	var prefetches cpucache.Batch
 	for _, r := range records {
-		cpucache.PrefetchPrefix(a.getHeader(r), cacheLineBytes+1)
+		header := a.getBytes(address(r))
+		prefetches.AddBytes(header[:min(len(header), cacheLineBytes+1)])
 	}
+	prefetches.Flush()
 }
 
 // prefetchValues starts to load the first bytes of the values of records. It waits for their headers.

@@ -33,7 +33,7 @@ func (s *Store) GetRows(reads []storage.RowRead) error {
 // readRow consults the write buffer, the filter and the caches, and then the disk.
 func (w *writeBuffer) readRow(key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error) {
 	epoch, reads := w.cache.epoch.Load(), [...]rowLookup{{key: key, hash: hashKey(key), options: options}}
-	if err := w.readFromMemory(reads[:]); err != nil || reads[0].isRead {
+	if err := w.readFromMemory(reads[:], nil); err != nil || reads[0].isRead {
 		return reads[0].value, err
 	}
 	if options.MemoryOnly {
@@ -46,9 +46,9 @@ func (w *writeBuffer) readRow(key []byte, options storedvalue.ReadOptions) (stor
 
 // readScratch is the memory of one readRows.
 type readScratch struct {
-	reads []rowLookup
-	cold  []*rowLookup
-	keys  []byte
+	reads        []rowLookup
+	cold         []*rowLookup
+	keys, shared []byte
 }
 
 var readScratchPool = sync.Pool{New: func() any { return new(readScratch) }}
@@ -63,8 +63,15 @@ func (w *writeBuffer) readRows(reads []storage.RowRead) error {
 		scratch.reads = append(scratch.reads, rowLookup{key: key, hash: hashKey(key), options: reads[i].Options})
 	}
 	for chunk := range slices.Chunk(scratch.reads, prefetchCount) {
-		if err := w.readFromMemory(chunk); err != nil {
+		scratch.shared = scratch.shared[:0]
+		if err := w.readFromMemory(chunk, &scratch.shared); err != nil {
 			return err
+		}
+		shared := append([]byte{}, scratch.shared...)
+		for i := range chunk {
+			if read := &chunk[i]; read.isShared {
+				read.value.Data, shared = shared[:read.sharedBytes:read.sharedBytes], shared[read.sharedBytes:]
+			}
 		}
 	}
 	for i := range reads {

@@ -11,6 +11,9 @@ import (
 // the reads of a batch advance together: each stage starts the loads that the next one needs, for all of them.
 // See journal/leader-reads.md.
 
+// maxSharedRowBytes bounds a row that is copied twice to save an allocation.
+const maxSharedRowBytes = 1 << 10
+
 // rowLookup is the read of one row.
 type rowLookup struct {
 	key     []byte
@@ -19,10 +22,14 @@ type rowLookup struct {
 	value   storedvalue.Value
 	// isRead says that value is the result.
 	isRead bool
+	// isShared says that the value's data is still the next sharedBytes of the batch's shared memory.
+	isShared    bool
+	sharedBytes int
 }
 
-// readFromMemory completes those of up to prefetchCount reads that the write buffer, the filter or the caches answer.
-func (w *writeBuffer) readFromMemory(reads []rowLookup) error {
+// readFromMemory completes those of up to prefetchCount reads that the write buffer, the filter or the caches answer. It
+// appends to shared, unless that is nil, the values that may share their memory.
+func (w *writeBuffer) readFromMemory(reads []rowLookup, shared *[]byte) error {
 	var tableBits uint64
 	for i := range reads {
 		tableBits |= getCacheBit(reads[i].key)
@@ -45,7 +52,7 @@ func (w *writeBuffer) readFromMemory(reads []rowLookup) error {
 	}
 	prefetches.Flush()
 	for i := range reads {
-		if err := w.completeRead(&reads[i], buffered[i]); err != nil {
+		if err := w.completeRead(&reads[i], buffered[i], shared); err != nil {
 			return err
 		}
 	}
@@ -93,9 +100,16 @@ func (w *writeBuffer) prefetchRecords(prefetches *cpucache.Batch, view *bufferVi
 
 // completeRead follows the search of the write buffer, which has set read.isRead if it has a record, and bufferedRow
 // unless that is a delete.
-func (w *writeBuffer) completeRead(read *rowLookup, bufferedRow []byte) (err error) {
+func (w *writeBuffer) completeRead(read *rowLookup, bufferedRow []byte, shared *[]byte) (err error) {
 	visit := func(row []byte) (err error) {
-		read.value, err = copyRow(row, read.options)
+		if shared == nil || !read.options.SharesMemory || len(row) > maxSharedRowBytes {
+			read.value, err = copyRow(row, read.options)
+			return err
+		}
+		if read.value, err = decodeRow(row); !reduceValue(&read.value, storedvalue.GetSize(read.value.Data), read.options) {
+			*shared = append(*shared, read.value.Data...)
+			read.value.Data, read.sharedBytes, read.isShared = nil, len(read.value.Data), true
+		}
 		return err
 	}
 	if bufferedRow != nil {

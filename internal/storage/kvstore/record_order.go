@@ -9,7 +9,7 @@ import (
 
 // A scan needs the write buffer in key order, which writes and point reads do not. So a generation is sorted on demand:
 // a scan sorts the records that were added since the last scan, and leaves the run for later scans. To bound the number
-// of runs, it sorts the records of the latest ones along with its own, so each run covers more than runGrowthFactor
+// of runs, it merges the latest ones with its own, so each run covers more than runGrowthFactor
 // times as many records as the next. Runs stop growing near maxRunRecordCount. Once a table has been scanned, a
 // goroutine of the write buffer sorts its rows as they arrive, and leaves a scan only the last few.
 
@@ -29,20 +29,79 @@ type sortedRange struct {
 	abbreviations []uint64
 }
 
-// newSortedRange sorts records from startOffset on, of which there is at least one.
-func newSortedRange(source *arena, records []record, startOffset int) sortedRange {
-	sorted := source.sortRecords(records[startOffset:])
-	first, last, length := source.getKey(sorted[0]), source.getKey(sorted[len(sorted)-1]), 0
-	for length < len(first) && first[length] == last[length] {
-		length++
+// newSortedRange abbreviates sorted, which is not empty.
+func newSortedRange(source *arena, sorted run, endOffset int) sortedRange {
+	created := sortedRange{
+		records: sorted, endOffset: endOffset, abbreviations: make([]uint64, 0, len(sorted)),
+		commonPrefix: bytes.Clone(findCommonPrefix(source.getKey(sorted[0]), source.getKey(sorted[len(sorted)-1]))),
 	}
-	abbreviations := make([]uint64, 0, len(sorted))
 	for chunk := range source.iterateChunks(sorted, false) {
 		for _, r := range chunk {
-			abbreviations = append(abbreviations, abbreviateKey(source.getKey(r)[length:]))
+			created.abbreviations = append(created.abbreviations, abbreviateKey(source.getKey(r)[len(created.commonPrefix):]))
 		}
 	}
-	return sortedRange{sorted, len(records), bytes.Clone(first[:length]), abbreviations}
+	return created
+}
+
+func findCommonPrefix(left, right []byte) []byte {
+	length := 0
+	for length < min(len(left), len(right)) && left[length] == right[length] {
+		length++
+	}
+	return left[:length]
+}
+
+// mergeRanges returns the range of the records of older and of newer, which follows it. It loads each key once, where a sort
+// would load it for each seven bytes that it shares with another.
+func mergeRanges(source *arena, older, newer *sortedRange) sortedRange {
+	count := len(older.records) + len(newer.records)
+	merged := sortedRange{
+		records: make(run, 0, count), endOffset: newer.endOffset, abbreviations: make([]uint64, 0, count),
+		commonPrefix: findCommonPrefix(older.commonPrefix, newer.commonPrefix),
+	}
+	olderKeys, newerKeys := keyCursor{source: source, records: older.records}, keyCursor{source: source, records: newer.records}
+	for olderKey, newerKey := olderKeys.advance(), newerKeys.advance(); olderKey != nil || newerKey != nil; {
+		order := bytes.Compare(olderKey, newerKey)
+		if olderKey == nil {
+			order = 1
+		} else if newerKey == nil {
+			order = -1
+		}
+		taken, key := newerKeys.current, newerKey
+		if order < 0 {
+			taken, key = olderKeys.current, olderKey
+		}
+		merged.records = append(merged.records, taken)
+		merged.abbreviations = append(merged.abbreviations, abbreviateKey(key[len(merged.commonPrefix):]))
+		if order <= 0 {
+			olderKey = olderKeys.advance()
+		}
+		if order >= 0 {
+			newerKey = newerKeys.advance()
+		}
+	}
+	return merged
+}
+
+// keyCursor reads the keys of records in order, and prefetches the later ones.
+type keyCursor struct {
+	source     *arena
+	records    run
+	nextOffset int
+	current    record
+}
+
+// advance returns the key of the next record, or nil after the last.
+func (c *keyCursor) advance() []byte {
+	if c.nextOffset == len(c.records) {
+		return nil
+	}
+	if c.nextOffset%prefetchCount == 0 {
+		c.source.prefetchKeys(c.records[min(c.nextOffset+prefetchCount, len(c.records)):min(c.nextOffset+2*prefetchCount, len(c.records))])
+	}
+	c.current = c.records[c.nextOffset]
+	c.nextOffset++
+	return c.source.getKey(c.current)
 }
 
 // sectionOrder is an immutable list of runs, from old to new, that cover the first records of a section.
@@ -61,16 +120,21 @@ func (o sectionOrder) extendOrder(source *arena, records []record, keptCount int
 	if o.getRecordCount() == len(records) {
 		return o
 	}
+	return o.appendRange(source, newSortedRange(source, source.sortRecords(records[o.getRecordCount():]), len(records)), keptCount)
+}
+
+// appendRange returns o with added, which it merges with the latest runs, except those of the first keptCount records.
+func (o sectionOrder) appendRange(source *arena, added sortedRange, keptCount int) sectionOrder {
 	for o.getRecordCount() > keptCount {
 		earlier := o[:len(o)-1]
 		lastCount := o.getRecordCount() - earlier.getRecordCount()
-		addedCount := len(records) - o.getRecordCount()
+		addedCount := added.endOffset - o.getRecordCount()
 		if lastCount > runGrowthFactor*addedCount || lastCount+addedCount > maxRunRecordCount {
 			break
 		}
-		o = earlier
+		o, added = earlier, mergeRanges(source, &o[len(o)-1], &added)
 	}
-	return append(slices.Clip(o), newSortedRange(source, records, o.getRecordCount()))
+	return append(slices.Clip(o), added)
 }
 
 // truncateOrder returns the runs that cover no more than recordCount records.
@@ -107,7 +171,7 @@ func (c *orderCache) getOrder(source *arena, records []record) sectionOrder {
 	return order
 }
 
-// mergeRuns sorts the records since its last call into one run, and holds no lock during the longer sorts. getRecords
+// mergeRuns makes one run of the records since its last call, and holds no lock during the merges. getRecords
 // returns the section's current records. It must not run concurrently with itself.
 func (c *orderCache) mergeRuns(source *arena, getRecords func() []record) {
 	c.mutex.Lock()
@@ -119,13 +183,17 @@ func (c *orderCache) mergeRuns(source *arena, getRecords func() []record) {
 	sealed := c.order.truncateOrder(c.sealedCount)
 	c.order = c.order.extendOrder(source, records, len(records))
 	c.sealedCount = len(records)
-	replacedCount := len(c.order)
+	replacedCount, unsealed := len(c.order), c.order[len(sealed):]
 	c.mutex.Unlock()
-	if !isScanned {
+	if !isScanned || len(unsealed) == 0 {
 		return
 	}
 
-	merged := sealed.extendOrder(source, records, 0)
+	added := unsealed[len(unsealed)-1]
+	for i := len(unsealed) - 2; i >= 0; i-- {
+		added = mergeRanges(source, &unsealed[i], &added)
+	}
+	merged := sealed.appendRange(source, added, 0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.order = slices.Concat(merged, c.order[replacedCount:])
