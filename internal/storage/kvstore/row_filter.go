@@ -27,6 +27,8 @@ const (
 	tableBytesPerLargeFilterByte = 12
 	// The smallest filter has one part in filterSizeRange of smallBytes.
 	filterSizeRange = 64
+	// A filter with bytesPerKeptKey for each of its keys has hardly any false positives.
+	bytesPerKeptKey = 4
 	// The first scan has one goroutine for each processorsPerScanner processors. A replica needs less than the rest.
 	processorsPerScanner = 2
 )
@@ -129,7 +131,13 @@ func (f *rowFilter) newLargerTable() *recordTable {
 // index.
 func (f *rowFilter) buildFilter(ctx context.Context, table *recordTable) error {
 	byteCount := f.chooseSize(int(f.base.db.Metrics().Total().TablesSize))
-	built := newKeyFilter(byteCount)
+	built := f.complete.Load()
+	// The growth of the record index need not replace a filter that is nearly empty, whose new memory would stall other cores.
+	if built != nil && 8*len(built.words) >= max(byteCount/2, bytesPerKeptKey*int(built.keyCount.Load())) {
+		byteCount = 8 * len(built.words)
+	} else {
+		built = newKeyFilter(byteCount)
+	}
 	f.commitMutex.Lock()
 	if f.partial = built; table != nil {
 		f.records.beginFill(table)
