@@ -32,6 +32,8 @@ With the default reserve, that margin is the level at which a store begins to sa
 `max_log_retention` bounds what does not depend on free space. Its default of 256 GiB is two hours at the peak, about the duration of a rebuild at 2 TB. That is 4,096 segments, with no open descriptor, and 8 KiB of index each.
 A log of 4,099 small segments opened in 0.8 s on a busy machine; recovery reads two blocks of each, whatever its size. A repair and a move of the log read all of it.
 
+Five nodes on one tmpfs of 4 GiB, of which one stayed away under 9 MB/s, released the log at 265 to 362 MB each, with the first margin. No write failed.
+
 At a limit the whole backlog goes, since a part of it serves nobody. All nodes reach that moment together, and the allocator renames every released file, with a sync, before it prepares the next segment.
 So `Trim` now releases at most 512 MiB beyond what was appended, and nothing while that much awaits deletion. That stall was found by reading, and not measured.
 
@@ -42,13 +44,14 @@ Treating it as a minimum would have helped those who had raised it, but broken t
 
 ## Result
 
-`run-absence.sh`: nine nodes and six routers on tmpfs and 22 cores, 90,000 writes/s from 60,000 connections, with c1, c2 and c3 killed. No request failed in any run.
+`run-absence.sh`: nine nodes and six routers on tmpfs and 22 cores, 90,000 writes/s from 60,000 connections, with c1, c2 and c3 killed. One run each, in which no request failed.
 
 | Code | Absence | `log_retention` | Rebuilds | From the restart until `strict` | p99 of the run; worst 1 s window, ms |
 |---|---|---|---|---|---|
 | Before | 20 s, or 0.7 GB | 1 GiB | None | 9 s | 28.7; 59 |
 | After | 55 s, or 2.0 GB | 256 MiB, with `max_log_retention=16GiB` | None | 22 s | 25.6; 53 |
+| After, with three data nodes, of which one was killed | 150 s, or 4.9 GB | The defaults: 4 GiB and 256 GiB | None | 58 s | 8.0; 19.2 |
 
 I had expected the catch-up to be too slow. It is not: each of the three took 133 MB/s from a peer of its own, which is [the pacer's](catch-up-pacing.md) limit of 3.7 times the live rate, and their stores kept up.
-So the pacer is unchanged. By that rate, five minutes of absence need 110 s and fifteen need 330 s. Neither was run at this rate, since nine such logs do not fit on the machine.
-A source whose link has a standing queue slows to 1.5 times the live rate. The catch-up then takes twice the absence, but a higher floor would delay the confirmations of half of the live nodes.
+So the pacer is unchanged. By that rate, five minutes of absence need about two, and fifteen about six. Neither was run at this rate, since nine such logs do not fit on the machine.
+On a real disk the store may apply more slowly than that; `strict` needs only the log. A source whose link has a standing queue slows to 1.5 times the live rate. The catch-up then takes twice the absence, but a higher floor would delay the confirmations of half of the live nodes.
