@@ -52,9 +52,9 @@ type cpuMeter struct {
 }
 
 // isSaturated reports whether the process lacks CPU time, and has hardly any left. One with idle cores may only wait for
-// its bursts.
+// its bursts. A much longer wait has another cause, as when the batch threads, which are not measured, use up a quota.
 func (m *cpuMeter) isSaturated() bool {
-	return m.lacksCPU && 100*m.usedCores >= saturatedPercent*m.availableCores
+	return m.lacksCPU && (100*m.usedCores >= saturatedPercent*m.availableCores || m.waitPercent >= 2*starvedPercent)
 }
 
 func (m *cpuMeter) hasLastingSteal() bool { return m.stolenPeriodCount >= lastingStealPeriodCount }

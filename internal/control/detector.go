@@ -19,7 +19,8 @@ type failureDetector struct {
 	// promisedUntil. None of the three decreases, and promisedUntil is at most Options.Lease ahead.
 	promisedEpoch          uint64
 	heardAt, promisedUntil host.Time
-	// suspectAt is one lease after the last heartbeat from a leader that a majority was answering.
+	// suspectAt is one lease after the last heartbeat from a leader that a majority was answering, or its silenceTimeout if
+	// that is longer. The lease ends regardless, so that only delays a failover.
 	suspectAt host.Time
 	// isSuspecting is what the controller was last told; reportAt is when that is repeated.
 	isSuspecting bool
@@ -47,7 +48,7 @@ func (d *failureDetector) makePromise(heartbeat *message) bool {
 	d.heardAt = d.now
 	d.promisedUntil = max(d.promisedUntil, d.now+d.limitLease(heartbeat))
 	if heartbeat.flag {
-		d.suspectAt = d.promisedUntil
+		d.suspectAt = max(d.promisedUntil, d.now+heartbeat.silenceTimeout)
 		d.stamps.knownEvidence.closeEpochs(heartbeat.epoch)
 	}
 	return true

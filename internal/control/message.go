@@ -24,7 +24,7 @@ type messageKind uint8
 const (
 	kindRaft           messageKind = iota + 1 // body: a Raft message; stamps: all
 	kindProposal                              // body: a proposal, for the controller
-	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: some voters'; body: cluster time, lease, slow nodes[, probe[, hold[, clock offset]]]
+	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: some voters'; body: cluster time, lease, slow nodes[, probe[, hold[, clock offset[, silence timeout]]]]
 	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport[, a clockReading[, available millicores]]]
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
@@ -79,6 +79,8 @@ type message struct {
 	isProbe     bool
 	// clockOffset is a result of encodeClockOffset. It is empty before cluster version 5.
 	clockOffset []byte
+	// silenceTimeout is a result of placementProbe.getSilenceTimeout. It is 0 before cluster version 6.
+	silenceTimeout time.Duration
 	// hold.EndsAt is relative to the time of sending.
 	hold      metadata.Hold
 	slowNodes api.NodeSet
@@ -144,6 +146,9 @@ func (m *message) decodeBody(formatVersion int) error {
 		}
 		if m.kind == kindHeartbeat && reader.Len() > 0 {
 			m.clockOffset = reader.Bytes()
+		}
+		if m.kind == kindHeartbeat && reader.Len() > 0 {
+			m.silenceTimeout = time.Duration(min(reader.Uint(), uint64(maxSilenceTimeout)))
 		}
 		if m.kind == kindPromise && reader.Len() > 0 {
 			m.probe.delay = time.Duration(min(reader.Uint(), uint64(time.Hour)))

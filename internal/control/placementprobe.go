@@ -33,6 +33,9 @@ const (
 	// A node has more CPU time than a leader that lacks it if it has minCPUGain times the cores available. A leader that
 	// has inherited an overload needs twice that gain, because the kernel's work for its traffic takes cores too.
 	minCPUGain = 1.5
+	// A leader without CPU time left may stall for stallFactor times its longest recent delay, up to maxSilenceTimeout.
+	stallFactor       = 8
+	maxSilenceTimeout = 1500 * time.Millisecond
 	// trialDuration without failing writes shows that a successor carries the load.
 	trialDuration = 5 * time.Second
 	// decisionDuration is how long the engine has to act on a probe.
@@ -192,6 +195,15 @@ func (p *placementProbe) selectCPUBound() (nodes api.NodeSet) {
 		}
 	}
 	return nodes
+}
+
+// getSilenceTimeout returns for how long the members should not suspect this leader, if that is more than its lease. Its
+// heartbeats wait behind its load, as those of a successor would. Whether one has more CPU time is the probe's question.
+func (p *placementProbe) getSilenceTimeout() time.Duration {
+	if p.now >= p.saturatedUntil {
+		return 0
+	}
+	return min(stallFactor*slices.Max(p.meter.samples[:]), maxSilenceTimeout)
 }
 
 // hasInheritedOverload returns metadata.View.HasInheritedOverload.

@@ -323,6 +323,21 @@ func TestEqualNodesDoNotTakeTurnsUnderOverload(t *testing.T) {
 	}
 }
 
+// F1143. The leader's heartbeats wait behind its other goroutines, now and then for longer than the lease.
+func TestStallsOfASaturatedLeaderCauseNoElection(t *testing.T) {
+	for load, expectedEpoch := range map[CPUTimes]uint64{{Running: 4 * time.Second}: 1, busyLoad: 2} {
+		c := startCluster(t, threeNodes, 1)
+		c.getNode("a1").cpuLoad = load
+		for _, stall := range []time.Duration{100, 100, 100, 100, 100, 600, 100} {
+			c.pauseNodes("a1", stall*millisecond)
+			c.runFor((stall + 200) * millisecond)
+		}
+		require.Equal(t, expectedEpoch, c.state.Epoch)
+		c.killNodes(c.getLeaderName())
+		require.Less(t, c.waitForLease(expectedEpoch+1), maxSilenceTimeout+defaultLease)
+	}
+}
+
 // Its backlog makes the first writes of a successor late.
 func TestSuccessorThatHasCarriedTheLoadHandsOverAtOnce(t *testing.T) {
 	c := startCluster(t, nineNodes, 1)
