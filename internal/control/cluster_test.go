@@ -84,9 +84,9 @@ type testNode struct {
 	cpuReadAt         host.Time
 	logIndex          uint64
 	slowNodes         api.NodeSet
-	// areWritesFailing and fasterDisks apply while the node leads.
-	areWritesFailing bool
-	fasterDisks      api.NodeSet
+	// areWritesFailing and healthierReplicas apply while the node leads.
+	areWritesFailing  bool
+	healthierReplicas api.NodeSet
 	// blocked holds the nodes that this one cannot send to.
 	blocked api.NodeSet
 	process *testProcess
@@ -296,7 +296,7 @@ func (p *testProcess) observeView(view metadata.View) {
 func (p *testProcess) runEngine(view metadata.View) {
 	p.ReportLog(metadata.LogReport{
 		SealEpoch: view.SealEpoch, DurableIndex: p.owner.logIndex, Truncation: p.logReport.Truncation,
-		SlowNodes: p.owner.slowNodes, AreWritesFailing: p.owner.areWritesFailing, FasterDisks: p.owner.fasterDisks,
+		SlowNodes: p.owner.slowNodes, AreWritesFailing: p.owner.areWritesFailing, HealthierReplicas: p.owner.healthierReplicas,
 	})
 	if view.BetterLeaders != 0 {
 		p.resignEpoch(view.State.Epoch, metadata.GetFirstNode(view.BetterLeaders))

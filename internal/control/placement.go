@@ -151,7 +151,7 @@ func (s *succession) advance(promises *[api.MaxMembers]host.Time) {
 		s.host.Logger().Info("another node should lead", "candidates", state.FormatNodes(better), "reason", reason,
 			"lagging", state.FormatNodes(s.logReport.LaggingNodes),
 			"delay", probe.meter.getMedian(), "candidate_delay", report.delay,
-			"writes_failing", s.logReport.AreWritesFailing, "faster_disks", state.FormatNodes(s.logReport.FasterDisks),
+			"writes_failing", s.logReport.AreWritesFailing, "healthier_replicas", state.FormatNodes(s.logReport.HealthierReplicas),
 			"cpu_wait_percent", probe.cpu.waitPercent, "available_cores", probe.cpu.availableCores,
 			"candidate_available_cores", report.availableCores)
 	}

@@ -106,14 +106,14 @@ type placementProbe struct {
 
 // leaderCondition is the zero value while writes do not fail.
 type leaderCondition struct {
-	fasterDisks api.NodeSet
+	healthierReplicas api.NodeSet
 	// coreLimit is placementProbe.getCoreLimit.
 	coreLimit float64
 }
 
 func (c leaderCondition) isWorseThan(other leaderCondition) bool {
 	return c.coreLimit != 0 &&
-		(other.coreLimit == 0 || minCPUGain*c.coreLimit < other.coreLimit || (c.fasterDisks != 0 && other.fasterDisks == 0))
+		(other.coreLimit == 0 || minCPUGain*c.coreLimit < other.coreLimit || (c.healthierReplicas != 0 && other.healthierReplicas == 0))
 }
 
 // probeReport is what a member has last measured. delay is 0 if it is no candidate.
@@ -213,7 +213,7 @@ func (p *placementProbe) getCondition() leaderCondition {
 	if p.failingSince == 0 {
 		return leaderCondition{}
 	}
-	return leaderCondition{p.logReport.FasterDisks, p.getCoreLimit()}
+	return leaderCondition{p.logReport.HealthierReplicas, p.getCoreLimit()}
 }
 
 func (p *placementProbe) measureLeader() {
@@ -315,14 +315,14 @@ func (p *placementProbe) compareReports(delay time.Duration, isFailureDue bool, 
 	}
 	// A leader without CPU time is slow at everything, as any node with no more of it would be.
 	faster := (lowerDelay | lessSteal) &^ p.selectCPUBound()
-	fasterDisks := reporters & p.logReport.FasterDisks
+	healthierReplicas := reporters & p.logReport.HealthierReplicas
 	if p.hasInheritedOverload() {
-		faster, fasterDisks = 0, 0
+		faster, healthierReplicas = 0, 0
 	}
 	if isFailureDue {
 		faster |= p.moreCPU
 	} else {
-		fasterDisks = 0
+		healthierReplicas = 0
 	}
 	// On machines that are all noisy, the best of many reports is far better than the leader's by chance.
 	if 2*faster.Count() < reporters.Count() {
@@ -330,7 +330,7 @@ func (p *placementProbe) compareReports(delay time.Duration, isFailureDue bool, 
 	}
 	p.faster, p.adequate = 0, adequate
 	if p.options.HandsOverWhenSlow {
-		p.faster = faster | fasterDisks
+		p.faster = faster | healthierReplicas
 	}
 }
 

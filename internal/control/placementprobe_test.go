@@ -106,7 +106,7 @@ func TestHandoversBecomeRarerWhileEveryLeaderIsSlow(t *testing.T) {
 func TestHandoverForStorePressureFollowsTheBackoff(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
 	for _, node := range c.nodes {
-		node.areWritesFailing, node.fasterDisks = true, (^api.NodeSet(0)).Without(node.id)
+		node.areWritesFailing, node.healthierReplicas = true, (^api.NodeSet(0)).Without(node.id)
 	}
 	c.runFor(candidacyBackoff)
 	require.EqualValues(t, 3, c.state.Epoch, "each node has led once")

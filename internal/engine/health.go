@@ -13,10 +13,10 @@ import (
 // since an overload or a slow scope has the same effect under any leader. So a failing leader hands over only to a node
 // that is shown to have what the leader lacks:
 //
-//	disk space, memory   the replica reports them                       handOverIfRefusing
-//	a fast disk          it stores and applies the same log in time     selectFasterDisks, and the placement probe
-//	CPU time             it has more cores available                    the placement probe of package control
-//	a link               it sends more than the leader manages to       stall.go
+//	disk space, memory          the replica reports them            handOverIfRefusing
+//	a fast disk, spare memory   it keeps up with the same log       selectHealthierReplicas, and the placement probe
+//	CPU time                    it has more cores available         the placement probe of package control
+//	a link                      it sends more than the leader can   stall.go
 //
 // Leading is itself a load, so that evidence can be wrong. The successor's writes then fail too, and
 // metadata.View.HasInheritedOverload keeps it from passing the leadership on. See journal/failing-leader.md.
@@ -53,8 +53,8 @@ type writeHealth struct {
 	acceptingAt host.Time
 	// followsExhaustedLeader says that the previous leader lacked memory when this epoch began.
 	followsExhaustedLeader bool
-	// fasterDisks is metadata.LogReport.FasterDisks.
-	fasterDisks api.NodeSet
+	// healthierReplicas is metadata.LogReport.HealthierReplicas.
+	healthierReplicas api.NodeSet
 }
 
 // healthVerdict follows the windows that have had writes.
@@ -113,9 +113,9 @@ func (l *leader) checkHealth(now host.Time) {
 	if history := l.engine.view.State.History; now-l.electedAt < refusalTimeout && len(history) > 1 {
 		h.followsExhaustedLeader = h.followsExhaustedLeader || l.outage.memoryExhausted.Contains(history[len(history)-2].Leader)
 	}
-	h.fasterDisks = 0
+	h.healthierReplicas = 0
 	if h.failing.isSet(now) {
-		h.fasterDisks = l.selectFasterDisks(now)
+		h.healthierReplicas = l.selectHealthierReplicas(now)
 	}
 	l.handOverIfRefusing(now)
 	l.handOverIfStalled(now)
@@ -140,14 +140,18 @@ func (l *leader) selectLagging(now host.Time, nodes api.NodeSet) (lagging api.No
 	return lagging
 }
 
-// selectFasterDisks returns the replicas that keep up with the writes in a stage in which the leader does not: the log,
-// its application, or the store's compactions.
-func (l *leader) selectFasterDisks(now host.Time) (faster api.NodeSet) {
+// selectHealthierReplicas returns the replicas that keep up with the writes in a stage in which the leader does not: the log,
+// its application, or the store's compactions. Near its memory limit, the leader also spends its time on collecting garbage.
+func (l *leader) selectHealthierReplicas(now host.Time) (faster api.NodeSet) {
 	self := l.engine.view.Self
 	timely := l.replicas.GetLive().Without(self)
 	timely &^= l.selectLagging(now, timely)
 	if l.replicas.GetLag(now, self) > replicastate.MaxLiveLag {
 		return timely
+	}
+	isLow := l.engine.log.Memory.Level == api.MemoryLow && !l.lacksMajorityMemory()
+	if lowNodes := l.progress.SelectMemoryLevel(now, api.MemoryLow); isLow && timely&^lowNodes != 0 {
+		return timely &^ lowNodes
 	}
 	if l.engine.config.Store.GetPressure() >= throttlingPressure && l.progress.GetMajorityPressure() < sustainablePressure {
 		faster = l.progress.SelectBelowPressure(sustainablePressure)

@@ -147,7 +147,7 @@ func (e *Engine) reportReplicas(report *metadata.LogReport) {
 		report.Hold = metadata.Hold{}
 		report.LaggingNodes = 0
 		report.UnsettledNodes = ^api.NodeSet(0)
-		report.AreWritesFailing, report.FasterDisks = false, 0
+		report.AreWritesFailing, report.HealthierReplicas = false, 0
 		report.SuccessorQuery = metadata.SuccessorQuery{}
 		return
 	}
@@ -156,6 +156,6 @@ func (e *Engine) reportReplicas(report *metadata.LogReport) {
 	report.Hold = e.leader.monitor.GetHold()
 	report.LaggingNodes = replicas.GetNodes() &^ replicas.GetLive()
 	report.UnsettledNodes = replicas.GetUnsettled()
-	report.AreWritesFailing, report.FasterDisks = e.leader.health.failing.isSet(e.leader.checkAt), e.leader.health.fasterDisks
+	report.AreWritesFailing, report.HealthierReplicas = e.leader.health.failing.isSet(e.leader.checkAt), e.leader.health.healthierReplicas
 	report.SuccessorQuery = e.leader.search.query
 }

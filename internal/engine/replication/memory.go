@@ -24,9 +24,14 @@ func decodeMemoryFlags(flags uint64) api.MemoryState {
 }
 
 // GetMemoryExhausted returns the reachable nodes at api.MemoryExhausted or above.
-func (p *Progress) GetMemoryExhausted(now host.Time) (nodes api.NodeSet) {
+func (p *Progress) GetMemoryExhausted(now host.Time) api.NodeSet {
+	return p.SelectMemoryLevel(now, api.MemoryExhausted)
+}
+
+// SelectMemoryLevel returns the reachable nodes at minLevel or above.
+func (p *Progress) SelectMemoryLevel(now host.Time, minLevel api.MemoryLevel) (nodes api.NodeSet) {
 	for node := range p.nodes.All() {
-		if p.replicas[node].Memory.Level >= api.MemoryExhausted && p.states.IsReachable(now, node) {
+		if p.replicas[node].Memory.Level >= minLevel && p.states.IsReachable(now, node) {
 			nodes = nodes.With(node)
 		}
 	}

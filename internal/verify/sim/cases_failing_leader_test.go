@@ -65,6 +65,18 @@ func TestLeaderWithoutMemoryNamesASuccessorThatHasSome(t *testing.T) {
 	s.requireWritesCommit("a3", 3*time.Second)
 }
 
+// Collections take no time here, so a slow replica delays the writes instead.
+func TestLeaderThatIsLowOnMemoryHandsOverOnceWritesAreLate(t *testing.T) {
+	s := startPlacementScenario(t, threeByThree, "")
+	s.setMemoryState("a1,a2", api.MemoryState{Level: api.MemoryLow})
+	s.requireWritesCommit("c1", 3*time.Second)
+	s.findNode("c3").extraDiskDelay = 300 * time.Millisecond
+	s.runWrites("c1", "all", maxReplacementTime)
+	require.Equal(t, "a3", s.findLeader().name)
+	s.runWrites("c1", "all", 15*time.Second)
+	require.EqualValues(t, 2, s.state.Epoch)
+}
+
 func TestLeaderWithoutMemoryStaysIfAMajorityHasNone(t *testing.T) {
 	s := startPlacementScenario(t, threeNodes, "")
 	s.setMemoryState("a1,a2", exhaustedMemory)
