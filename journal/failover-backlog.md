@@ -1,4 +1,6 @@
-# New calls pass a failover's backlog
+# The order of a failover's backlog
+
+The first sections describe 0.5.0. [The last one](#order-of-arrival-except-for-the-write-after-a-read) has the present design.
 
 ## Problem
 
@@ -56,3 +58,43 @@ In that earlier run the slowest requests spent most of their time reading rows, 
 ## The gap
 
 It is the rest of a lease of 200 ms, and 10 ms of election. A shorter lease would fail over on the stalls that these machines have ([lease and failover](lease-and-failover.md)), so it stays.
+
+## Order of arrival, except for the write after a read
+
+On separate machines the worst window was 2.6 times the gap. The design above holds only while C − λ exceeds λ, and there the leader's loop was 86% busy without any fault.
+
+A temporary build reproduced it on 22 cores: five data nodes, ten routers with 6 ms added to their round trips, 60,000 connections and 90,000 writes/s. A spin of 2.5 µs for each request stood for a slower leader. It had four causes.
+
+| Cause | Change |
+|---|---|
+| Every new call passed the backlog, whose last call therefore waited the gap times λ/(C − λ) | New calls join the backlog. Only a write that directly follows the answer to a read passes it, and the calls that wait for credit. So does a client's probe |
+| A read weighs 16 KiB, so the first window of 128 KiB held about 25 calls for each round trip | It is an eighth of the backlog |
+| The window grew whatever the leader's queue. That queue delayed the passing calls, and lowered the credits | It grows by a half of a batch that has met no queue, and otherwise by 1/32 |
+| The failover took a different part of each router's samples. That lowers a rate by up to 37% in the model of `flow/overload`, and the rates divide a busy leader | Those samples do not count |
+
+Each cell has the worst 1 s p99 over the gap, for three kills on one cluster. The gaps were 217 to 278 ms, and no run had an error. The builds were not alternated, and the capacity varied between the kills.
+
+| Build | With the spin | Without |
+|---|---|---|
+| The design of 0.5.0 | 1.88, 1.71, 1.96 | 1.45, 1.37, 1.37 |
+| The first two changes | 1.61, 1.53, 1.30 | |
+| The first three | 1.73, 1.48, 1.36; again 1.20, 1.47, 1.35 | 1.09, 1.14, 1.29 |
+| Those, and the write takes its connection's earlier calls along | 1.42, 1.31, 1.50 | |
+| That, and the fourth | 1.13, 1.21, 1.26. With 3.2 µs: 1.33, 1.59, 1.28 | |
+| **The four changes** | With 3.2 µs: 1.20, 1.23, 1.45 | 1.16, 1.11, 1.10 |
+
+**A wrong guess** was that the remaining tail were amendments whose connection has another call in the backlog. Taking those calls along gained nothing; the commit "Let the write after a read take its connection's earlier calls along" has it.
+The tail is the slowest router: in one sample of 100 ms, one was served 1,100 calls and another 2,900.
+
+**Cost.** A new call now waits for the backlog, for less than the gap. So the median is raised for longer, while the p99 is lower.
+
+### The mean of `gateway_queue` is the failover's
+
+On separate machines that stage had a mean of 3.2 ms, and 148 ms in the slowest 1%, over a run with a kill. Such a run of the setting above had 3.1 and 196 ms, with a median of 0.2. The calls wait there while no leader exists.
+A healthy write waits for the batch interval instead, in its socket. With four batches in flight that is 2 ms, or 18 writes of such a router. It stays, because a batch costs the leader about as much as ten writes.
+
+### A paused replica
+
+On separate machines the worst window around a pause was 231 ms. **No mechanism that multiplies the scope's timeout was found.** In the setting above, with a spin of 3.2 µs, three pauses had worst windows of 49, 37 and 38 ms, against a healthy p99 of 28.
+In the simulator, with nine nodes and a healthy median of 14 to 20 ms, no write of the first second took over 46 ms. That covered each fan-out, links of four times the log's rate, and two other replicas that stopped for up to 60 ms at a time.
+The leader of that run had a healthy p99 of 60 to 95 ms, so its loop is the remaining suspect.

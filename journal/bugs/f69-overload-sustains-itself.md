@@ -29,6 +29,9 @@ Those marked * were on a machine with 50% steal, and before the pacing.
 **Still open.** With go-redis, 6,000 TLS connections recover no sooner than before, although at a load that is a fifth to two fifths higher, since the measured capacity rose. One core opens 1,200 connections a second, and the
 load leaves it 30%, so they cannot all return within 5 s. Only answering before the first timeout would avoid the handshakes, and no protocol tells the server that timeout. The third row is open too, and [F464](f464-short-timeouts-at-a-node.md) has its measurements. [F791](f791-stalled-server-misses-timeouts.md) has since halved its failures, and 6 of 8 runs at a fixed load recovered within 3 s.
 
+**The fix of [F961](f961-slow-recovery-after-a-full-outage.md) does not change the third row,** whose stall is too short for an outage. Four runs of each build, four at a time on quiet cores, recovered after 1, 4, 1 and 4 s before it,
+and after 1, 1, 1 and 7 s with it. The simulator now has clients that time out and resend (`TestLoadRecoversFromAStallOfItsGateway`), but a connection costs no time there.
+
 **Test.** The third row is the expected failure of `tests/knownbugs/run`. The first no longer shows the bug, and depends on the machine's speed, so it is a benchmark now. The regression tests are those of [F310](f310-overload-stops-all-writes.md).
 
 **The 6.1 s of pools after a burst are the client's own queue.** In [the burst at five times the capacity](../input-overload.md), a pool keeps each operation for up to 3.5 s and serves them in order. So the burst's last operation waits 3.5 s.
