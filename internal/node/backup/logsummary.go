@@ -31,7 +31,7 @@ type LogSearch struct {
 
 // summarizeLog describes the log up to end, which data has applied.
 func summarizeLog(log archive.Log, data *kvstore.Store, state *metadata.State, end api.Position) metadata.LogSummary {
-	return searchLog(log, state, state.InheritedLog.Extend(state, end, data.GetLastWriteIndex), math.MaxInt).Log
+	return searchLog(log, data, state, state.InheritedLog.Extend(state, end, data.GetLastWriteIndex), math.MaxInt).Log
 }
 
 // beginLogSearch is the first step for a snapshot at end. It continues the search of the last backup.
@@ -47,7 +47,7 @@ func (s *Source) beginLogSearch(state *metadata.State, end api.Position) LogSear
 }
 
 func (s *Source) continueLogSearch(state *metadata.State, summary metadata.LogSummary) LogSearch {
-	search := searchLog(s.Archive.Log, state, summary, s.searchStepBytes)
+	search := searchLog(s.Archive.Log, s.Store, state, summary, s.searchStepBytes)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.knownLog = search.Log
@@ -78,8 +78,10 @@ func (d *download) finishLogSearch(ctx context.Context, search *LogSearch) error
 	return nil
 }
 
-// searchLog lowers the indexes of summary with up to about maxBytes of log.
-func searchLog(log archive.Log, state *metadata.State, summary metadata.LogSummary, maxBytes int) LogSearch {
+// searchLog lowers the indexes of summary with up to about maxBytes of log, which data has applied.
+func searchLog(
+	log archive.Log, data *kvstore.Store, state *metadata.State, summary metadata.LogSummary, maxBytes int,
+) LogSearch {
 	logState, err := log.LoadState(math.MaxUint64)
 	if err != nil {
 		return LogSearch{Log: summary}
@@ -95,7 +97,7 @@ func searchLog(log archive.Log, state *metadata.State, summary metadata.LogSumma
 	var search LogSearch
 	for width, hasUnwritten := uint64(1), true; hasUnwritten && lastIndex > logState.Base.Index; width *= 2 {
 		afterIndex := lastIndex - min(width, lastIndex-logState.Base.Index)
-		written, isComplete := findLastWrites(log, afterIndex, lastIndex, &maxBytes)
+		written, isComplete := findLastWrites(log, data, afterIndex, lastIndex, &maxBytes)
 		if !isComplete {
 			search.HasPartialLog = maxBytes <= 0
 			break
@@ -114,7 +116,7 @@ func searchLog(log archive.Log, state *metadata.State, summary metadata.LogSumma
 
 // findLastWrites returns the index of each table's last write in (afterIndex, lastIndex], and counts down remainingBytes.
 func findLastWrites(
-	log archive.Log, afterIndex, lastIndex uint64, remainingBytes *int,
+	log archive.Log, data *kvstore.Store, afterIndex, lastIndex uint64, remainingBytes *int,
 ) (indexes map[api.TableID]uint64, isComplete bool) {
 	indexes = map[api.TableID]uint64{}
 	var decoder logentry.Decoder
@@ -123,12 +125,19 @@ func findLastWrites(
 		if err != nil || len(frames) == 0 || *remainingBytes <= 0 {
 			return nil, false
 		}
+		skipped, err := data.ListAborted(index, frames[len(frames)-1].LastIndex)
+		if err != nil {
+			return nil, false
+		}
 		for i := 0; i < len(frames) && index <= lastIndex; i++ {
 			entries, err := decoder.Decode(&frames[i])
 			if err != nil || frames[i].FirstIndex > index {
 				return nil, false
 			}
 			for ; index <= min(frames[i].LastIndex, lastIndex); index++ {
+				if containsIndex(skipped, index) {
+					continue
+				}
 				for _, write := range entries[index-frames[i].FirstIndex].Writes {
 					indexes[write.Table] = index
 				}

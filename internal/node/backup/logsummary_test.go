@@ -31,16 +31,21 @@ func TestLogSummaryNeverPrecedesAWriteAndIsExactWithTheWholeLog(t *testing.T) {
 		for count := 1; count <= frameCount; count++ {
 			header := logentry.Header{Epoch: 1, FirstIndex: data.GetApplied().Index + 1}
 			entries := make([]*logentry.Entry, 1+random.IntN(3))
+			var skipped []uint64
 			for offset := range entries {
 				entries[offset] = &logentry.Entry{}
 				if table := api.TableID(1 + random.IntN(4)); random.IntN(1<<(2*table)) < 2 {
 					entries[offset] = &logentry.Entry{Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: table, Key: []byte("k")}}}
-					expected[table] = header.FirstIndex + uint64(offset)
+					if index := header.FirstIndex + uint64(offset); random.IntN(3) == 0 { // F1283.
+						skipped = append(skipped, index)
+					} else {
+						expected[table] = index
+					}
 				}
 			}
 			frames := []logentry.Frame{logentry.EncodeFrame(header, entries, logentry.CompressionNone)}
 			require.NoError(t, log.Append(frames))
-			require.NoError(t, data.Apply(frames, nil))
+			require.NoError(t, data.Apply(frames, skipped))
 			if count == restartCount {
 				require.NoError(t, data.Flush())
 				require.NoError(t, data.Close())

@@ -7,7 +7,7 @@ import (
 )
 
 // lastWrites remembers where each table was last written, so that the change feed need not read the log to learn that
-// a table is idle. It is not stored.
+// a table is idle. An aborted or suspended entry is no write. It is not stored.
 type lastWrites struct {
 	// unpublished belongs to the applier, and is merged into indexes before the applied position is published.
 	unpublished map[api.TableID]uint64
