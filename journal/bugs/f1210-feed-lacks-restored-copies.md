@@ -14,6 +14,6 @@ So did a consumer that had every change, also after `recover` without `--in-plac
 | Only the summary before the copies | Rejected. The other members rebuild, so their logs start after the copies, and they could no longer serve the consumers of other tables |
 | Send the copies to the other members | Not built. A rebuilt node never has the log before its checkpoint, and `cursor_trimmed` already tells a consumer to try another node |
 
-**Cost.** One sync of the log for each copy, as in a recovery in place. Only the first node serves the copies.
+**Cost.** The copies are written twice. Only the first node serves the copies.
 
 **Tests.** `TestFeedHasASuspendedWriteThatARecoveryCommits` and `TestArchiveDecidesSuspendedWrites` in `internal/node`.

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"errors"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/storage/wal"
@@ -12,7 +14,13 @@ type copyLog struct {
 	path string
 	// log is nil before the first copy.
 	log *wal.Log
+	// pending holds the frames for the next sync, which have pendingBytes.
+	pending      []logentry.Frame
+	pendingBytes int
 }
+
+// copyBatchBytes is how much a copyLog appends with one sync. The directory is no member's before Close.
+const copyBatchBytes = 1 << 20
 
 // appendCopy appends frame. The first one follows base. A nil l discards it.
 func (l *copyLog) appendCopy(base api.Position, frame logentry.Frame) (err error) {
@@ -27,13 +35,18 @@ func (l *copyLog) appendCopy(base api.Position, frame logentry.Frame) (err error
 			return err
 		}
 	}
-	return l.log.Append([]logentry.Frame{frame})
+	l.pending = append(l.pending, frame)
+	if l.pendingBytes += len(frame.Data); l.pendingBytes >= copyBatchBytes {
+		err = l.log.Append(l.pending)
+		l.pending, l.pendingBytes = nil, 0
+	}
+	return err
 }
 
-// Close closes the log, if it was created.
+// Close syncs and closes the log, if it was created.
 func (l *copyLog) Close() error {
 	if l.log == nil {
 		return nil
 	}
-	return l.log.Close()
+	return errors.Join(l.log.Append(l.pending), l.log.Close())
 }

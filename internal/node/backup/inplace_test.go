@@ -64,6 +64,7 @@ func requireSameInPlace(t *testing.T, paths, expectedRows []string, expectedLoss
 		if err == nil {
 			return
 		}
+		requireCreatedCluster(t, copies, expectedRows)
 		for _, ctx := range []context.Context{&countdownContext{t.Context(), stepCount % 2}, t.Context()} {
 			if err != nil {
 				require.ErrorIs(t, err, context.Canceled)
@@ -73,6 +74,23 @@ func requireSameInPlace(t *testing.T, paths, expectedRows []string, expectedLoss
 		require.NoError(t, err)
 		require.Equal(t, expected.Join.Position, recovery.Join.Position)
 		requireConverted(t, path, expectedRows, expectedLosses)
+	}
+}
+
+// requireCreatedCluster checks that CreateCluster gives expectedRows, and logs all that follows the old log (F1280).
+func requireCreatedCluster(t *testing.T, paths, expectedRows []string) {
+	recovery, err := OpenRecovery(paths)
+	require.NoError(t, err)
+	target := &Target{Members: recovery.State.Members, Name: recovery.GetHolderName(), Directory: t.TempDir()}
+	require.NoError(t, errors.Join(recovery.CreateCluster(t.Context(), target), recovery.Close()))
+	created := &survivor{}
+	require.NoError(t, created.openFiles(target.Directory))
+	defer func() { require.NoError(t, created.closeFiles()) }()
+	require.Equal(t, expectedRows, listRows(t, created.store))
+	if applied := created.store.GetApplied(); applied != recovery.Position {
+		require.Equal(t, recovery.Position, created.logState.Base)
+		require.Equal(t, applied, created.logState.Last)
+		require.Equal(t, recovery.Position, created.State.InheritedLog.BeforeCopies.End)
 	}
 }
 
@@ -266,6 +284,7 @@ func TestRehearsalOnCopiesLeavesTheSeparateLogsOfTheSurvivors(t *testing.T) {
 		require.True(t, isSeparate, "an owner continues with its log directory")
 		require.Len(t, directory.ListFormerLogs(), 1, "the recovery has changed a copy")
 	}
+	requireConverted(t, longer, []string{"first@1:1", "second@1:2"}, listLosses(t, recovery.State))
 }
 
 func TestCatalogSequenceDoesNotFallAlongARecoveredLog(t *testing.T) {

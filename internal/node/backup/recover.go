@@ -236,8 +236,12 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 		if err == nil {
 			err = r.applyLog(ctx, data, old)
 		}
-		applied := summarizeLog(r.holder.log, r.holder.store, old, r.holder.store.GetApplied())
-		r.logBeforeCopies = applied.Extend(old, data.GetApplied(), data.GetLastWriteIndex)
+		end := r.holder.store.GetApplied()
+		if r.Position.Less(end) { // An interrupted recovery in place has applied copies.
+			end = r.Position
+		}
+		applied := summarizeLog(r.holder.log, r.holder.store, old, end)
+		r.logBeforeCopies = applied.Extend(old, r.Position, data.GetLastWriteIndex)
 		if err == nil {
 			err = r.applyCopies(ctx, data, old)
 		}
@@ -257,7 +261,10 @@ func (r *Recovery) fillStore(ctx context.Context, data *kvstore.Store, old *meta
 
 // applyCopies commits the suspended writes, and those behind the fences.
 func (r *Recovery) applyCopies(ctx context.Context, data *kvstore.Store, old *metadata.State) error {
-	err := r.commitIntents(ctx, data, old.History)
+	err := r.applyAppended(ctx, data)
+	if err == nil {
+		err = r.commitIntents(ctx, data, old.History)
+	}
 	for i := 0; err == nil && i < len(old.Fences); i++ {
 		err = r.mergeOrphans(ctx, data, &old.Fences[i], r.orphans[i])
 	}
@@ -280,7 +287,7 @@ func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metad
 	}
 	aborted = slices.Compact(slices.Sorted(slices.Values(aborted)))
 	examineFrame := r.newTailExaminer(old, aborted)
-	err = r.unapplied.visitFrames(ctx, func(frame *logentry.Frame) error {
+	return r.unapplied.visitFrames(ctx, func(frame *logentry.Frame) error {
 		if err := examineFrame(frame); err != nil {
 			return err
 		}
@@ -288,12 +295,17 @@ func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metad
 		end, _ := slices.BinarySearch(aborted, frame.LastIndex+1)
 		return data.Apply([]logentry.Frame{*frame}, aborted[start:end])
 	})
-	if err != nil {
-		return err
-	}
-	appendedEnd := api.Position{Epoch: r.mergeEpoch, Index: r.Position.Index + r.appendedCount}
-	appended := frameRange{data.GetApplied().Index, appendedEnd, r.holder.log.Read}
-	return appended.visitFrames(ctx, func(frame *logentry.Frame) error { return data.Apply([]logentry.Frame{*frame}, nil) })
+}
+
+// applyAppended takes over the frames that this or an interrupted recovery in place has appended to the holder's log.
+func (r *Recovery) applyAppended(ctx context.Context, data *kvstore.Store) error {
+	end := api.Position{Epoch: r.mergeEpoch, Index: r.Position.Index + r.appendedCount}
+	return frameRange{r.Position.Index, end, r.holder.log.Read}.visitFrames(ctx, func(frame *logentry.Frame) (err error) {
+		if frame.LastIndex > data.GetApplied().Index {
+			err = data.Apply([]logentry.Frame{*frame}, nil)
+		}
+		return errors.Join(err, r.copies.appendCopy(r.Position, *frame))
+	})
 }
 
 func (r *Recovery) mergeOrphans(
