@@ -96,7 +96,7 @@ func (w sampleWriter) writeFreeSpace(n *node) {
 // relocateLog moves the log into or out of Options.LogDirectory.
 func (n *node) relocateLog() error {
 	for _, path := range n.directory.ListFormerLogs() {
-		n.logger.Warn("keeping a log that a move has copied; delete it unless this data directory is a snapshot of another",
+		n.logger.Warn("keeping a log that a move has copied; delete it unless this data directory is a copy or a snapshot",
 			"path", path)
 	}
 	if n.directory.IsLogMisplaced() {

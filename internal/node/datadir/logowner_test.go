@@ -224,3 +224,41 @@ func TestMoveKeepsWhatOnlyTheOriginOfTheLogShows(t *testing.T) {
 		require.False(t, origin.HasOtherLog, "a repair ends the mismatch")
 	}
 }
+
+// F1281: the former log's directory then holds the current log too.
+func TestFormerLogOfAnOperatorsLinkExcludesTheCurrentLog(t *testing.T) {
+	path, disk := createLog(t, ""), filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, errors.Join(os.Rename(GetLogPath(path), disk), os.Symlink(disk, GetLogPath(path))))
+	require.NoError(t, lockForTest(t, path, "").Close())
+	d := lockForTest(t, path, disk)
+	require.Contains(t, d.ListFormerLogs(), filepath.Join(disk, segmentName))
+	for _, formerPath := range d.ListFormerLogs() {
+		require.NoError(t, os.RemoveAll(formerPath))
+	}
+	requireSegment(t, GetLogPath(path))
+	require.Empty(t, d.ListFormerLogs())
+}
+
+// F1282: a log of release 0.5.0 has no owner.
+func TestLogWithoutAnOwnerBecomesAFormerLog(t *testing.T) {
+	logDirectory := t.TempDir()
+	path := createLog(t, logDirectory)
+	require.NoError(t, os.Remove(filepath.Join(GetLogPath(path), logOwnerName)))
+	d := lockForTest(t, path, "")
+	require.Len(t, d.ListFormerLogs(), 1)
+	require.NoError(t, d.Close())
+
+	d = lockForTest(t, path, logDirectory)
+	require.NoError(t, d.RelocateLog())
+	requireOwnership(t, d)
+	requireSegment(t, GetLogPath(path))
+}
+
+func TestCopyStopsListingAFormerLogThatTheOriginalHasAdopted(t *testing.T) {
+	logDirectory := t.TempDir()
+	path := createLog(t, logDirectory)
+	require.NoError(t, os.Remove(filepath.Join(GetLogPath(path), logOwnerName)))
+	copied := lockForTest(t, copyDirectory(t, path), "")
+	requireOwnership(t, lockForTest(t, path, logDirectory))
+	require.Empty(t, copied.ListFormerLogs())
+}
