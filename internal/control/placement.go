@@ -182,7 +182,8 @@ func (s *succession) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSe
 	}
 	timely := ^s.logReport.SlowNodes
 	forSpeed &= probe.faster
-	if forSpeed&timely != 0 || probe.failingSince == 0 { // A failing leader may be what makes them all late.
+	// A leader that lacks CPU time may be what makes them all late. So may a full link, beside which any idle one looks fast.
+	if forSpeed&timely != 0 || forSpeed&probe.moreCPU == 0 {
 		forSpeed &= timely
 	}
 	forGroup &= timely & probe.adequate & s.placement.selectPreferred()

@@ -91,8 +91,9 @@ type placementProbe struct {
 	// probed is the leader's condition at the end of the last probe, and moreCPU the nodes that had more CPU time then.
 	probed  leaderCondition
 	moreCPU api.NodeSet
-	// lowestDelay is the lowest median since the start of the last probe, or 0.
+	// lowestDelay is the lowest median since lowestSince, which is in the last probe, or 0.
 	lowestDelay time.Duration
+	lowestSince host.Time
 	electedAt   host.Time
 	// startedAt is when the probe in progress began, or 0. endedAt is when the last one ended, or the epoch began.
 	startedAt, endedAt host.Time
@@ -241,9 +242,12 @@ func (p *placementProbe) advance(promises *[api.MaxMembers]host.Time) {
 	p.measureLeader()
 	delay := p.meter.getMedian()
 	p.lowestDelay = min(cmp.Or(p.lowestDelay, delay), delay)
+	if p.startedAt != 0 && p.lowestDelay <= slowDelay && isMuchSlower(delay, p.lowestDelay) {
+		p.lowestDelay, p.lowestSince = delay, p.now // Late writes start a probe before the median has risen.
+	}
 	isFailureDue := p.failingSince != 0 && p.now-max(p.failingSince, p.startedAt) >= failingProbeDuration
 	// The probe outlasts a decision about a failure that begins during it.
-	decisionEndsAt := max(p.startedAt, p.failingSince) + probeDuration + decisionDuration
+	decisionEndsAt := max(p.lowestSince, p.failingSince) + probeDuration + decisionDuration
 	switch {
 	case delay == 0:
 	case p.startedAt == 0:
@@ -253,7 +257,7 @@ func (p *placementProbe) advance(promises *[api.MaxMembers]host.Time) {
 		if p.isProbeDue(delay) {
 			p.startedAt = p.now
 			p.reports = [api.MaxMembers]probeReport{}
-			p.lowestDelay = delay
+			p.lowestDelay, p.lowestSince = delay, p.now
 		}
 	case p.now-p.startedAt < probeDuration && !isFailureDue:
 		p.faster, p.adequate = 0, 0
@@ -285,7 +289,7 @@ func (p *placementProbe) isProbeDue(delay time.Duration) bool {
 
 // compareReports takes isFailureDue once writes have failed for failingProbeDuration of the probe.
 func (p *placementProbe) compareReports(delay time.Duration, isFailureDue bool, promises *[api.MaxMembers]host.Time) {
-	isComplete, cpuGain := p.now-p.startedAt >= probeDuration, minCPUGain
+	isComplete, cpuGain := p.now-p.lowestSince >= probeDuration, minCPUGain
 	if p.hasInheritedOverload() {
 		cpuGain *= 2
 	}
@@ -305,8 +309,10 @@ func (p *placementProbe) compareReports(delay time.Duration, isFailureDue bool, 
 			p.moreCPU = p.moreCPU.With(node)
 		}
 		// A stall that all nodes share reaches the leader's median before it reaches their reports. So the leader must have
-		// been much slower throughout the probe, or else be slower by twice as much.
-		if (isComplete && isMuchSlower(p.lowestDelay, report.delay)) || (isFailureDue && isMuchSlower(delay, 2*report.delay)) {
+		// been much slower throughout the probe, or else be slower by twice as much. Any idle link looks that fast
+		// beside a full one, which the engine's successor check tests instead.
+		isFarSlower := isFailureDue && !p.logReport.IsLogLate && isMuchSlower(delay, 2*report.delay)
+		if isFarSlower || (isComplete && isMuchSlower(p.lowestDelay, report.delay)) {
 			lowerDelay = lowerDelay.With(node)
 		}
 		if p.cpu.hasLastingSteal() && report.hasStealPercent && 3*report.stealPercent <= lastingStealPercent {

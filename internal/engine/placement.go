@@ -148,6 +148,7 @@ func (e *Engine) reportReplicas(report *metadata.LogReport) {
 		report.LaggingNodes = 0
 		report.UnsettledNodes = ^api.NodeSet(0)
 		report.AreWritesFailing, report.HealthierReplicas = false, 0
+		report.IsLogLate = false
 		report.SuccessorQuery = metadata.SuccessorQuery{}
 		return
 	}
@@ -157,5 +158,6 @@ func (e *Engine) reportReplicas(report *metadata.LogReport) {
 	report.LaggingNodes = replicas.GetNodes() &^ replicas.GetLive()
 	report.UnsettledNodes = replicas.GetUnsettled()
 	report.AreWritesFailing, report.HealthierReplicas = e.leader.health.failing.isSet(e.leader.checkAt), e.leader.health.healthierReplicas
+	report.IsLogLate = e.leader.logStall.duration > 0
 	report.SuccessorQuery = e.leader.search.query
 }

@@ -19,6 +19,8 @@ const (
 	minTransferDuration, maxTransferDuration = 250 * time.Millisecond, time.Second
 	slowStartRoundTrips                      = 8
 	rateProbeInterval                        = 30 * time.Second
+	// maxProbeRoundTrip is how long they wait for the round trips to be measured.
+	maxProbeRoundTrip = 500 * time.Millisecond
 	// maxRateProbeBytes keeps a probe well below host.MaxMessageBytes. A smaller probe has less time.
 	maxRateProbeBytes = 4 << 20
 )
@@ -35,32 +37,41 @@ type successorCheck struct {
 	// These hold the time until which each node's last answer counts. Only rateAnswers counts for a query with a rate.
 	// It lasts too long to show that the log still passes, so a query without a rate needs the other two.
 	logAnswers, gatewayAnswers, rateAnswers [api.MaxMembers]host.Time
-	// A query with a rate starts with a tiny probe, which measures the round trip. unanswered holds the nodes that have not
-	// returned it. Each other one has got a probe of peerRate, which it must answer by its element of transferDeadlines.
-	unanswered        api.NodeSet
-	peerRate          float64
-	transferDeadlines [api.MaxMembers]host.Time
+	// A query with a rate starts with a tiny probe to each of measured, which gives roundTrips. unanswered have not returned
+	// it. The large probes follow together, because they must share the link. Each is due by transferDeadlines.
+	measured, unanswered api.NodeSet
+	roundTrips           [api.MaxMembers]time.Duration
+	transferDeadlines    [api.MaxMembers]host.Time
 }
 
 // recordLogAnswer takes an answer on the log's connections, which does not say which probe it follows. Like a gateway's
-// answer, it counts until that of the next probe is overdue. It returns the size of the node's next probe, or 0.
-func (c *successorCheck) recordLogAnswer(now host.Time, from api.NodeID) (byteCount int) {
-	if !c.unanswered.Contains(from) {
-		c.logAnswers[from] = now + passageAnswerLifetime
-		if c.rateProbedAt > c.passageProbedAt && now <= c.transferDeadlines[from] {
-			c.rateAnswers[from] = now + rateProbeInterval + maxTransferDuration
-		}
-		return 0
+// answer, it counts until that of the next probe is overdue.
+func (c *successorCheck) recordLogAnswer(now host.Time, from api.NodeID) {
+	if c.unanswered.Contains(from) {
+		c.unanswered, c.roundTrips[from] = c.unanswered.Without(from), now-c.rateProbedAt
+		return
 	}
-	c.unanswered = c.unanswered.Without(from)
-	roundTrip := now - c.rateProbedAt
-	if roundTrip > maxTransferDuration/2 {
-		return 0
+	c.logAnswers[from] = now + passageAnswerLifetime
+	if c.rateProbedAt > c.passageProbedAt && now <= c.transferDeadlines[from] {
+		c.rateAnswers[from] = now + rateProbeInterval + maxTransferDuration
 	}
-	duration := min(max(slowStartRoundTrips*roundTrip, minTransferDuration), maxTransferDuration)
-	probeBytes := min(max(c.peerRate*duration.Seconds(), pathProbeBytes), maxRateProbeBytes)
-	c.transferDeadlines[from] = now + roundTrip + min(time.Duration(probeBytes/c.peerRate*float64(time.Second)), maxTransferDuration)
-	return int(probeBytes)
+}
+
+// startTransfers returns the nodes that get a large probe now, and its size. logRate is that of the query.
+func (c *successorCheck) startTransfers(now host.Time, logRate uint64) (nodes api.NodeSet, byteCount int) {
+	nodes, duration := c.measured&^c.unanswered, minTransferDuration
+	for node := range nodes.All() {
+		duration = max(duration, min(slowStartRoundTrips*c.roundTrips[node], maxTransferDuration))
+	}
+	nodeRate := float64(logRate) / float64(max(nodes.Count(), 1))
+	probeBytes := min(max(nodeRate*duration.Seconds(), pathProbeBytes), maxRateProbeBytes)
+	transferDuration := min(time.Duration(probeBytes/nodeRate*float64(time.Second)), maxTransferDuration)
+	for node := range nodes.All() {
+		// A long round trip may only have waited behind that node's own probe.
+		c.transferDeadlines[node] = now + min(c.roundTrips[node], duration/4) + transferDuration
+	}
+	c.measured = 0
+	return nodes, int(probeBytes)
 }
 
 // getProbeTime returns the earliest time for the next probes. Those of one kind wait for the answers to the other kind.
@@ -81,23 +92,29 @@ func (e *Engine) advanceSuccessorCheck(now host.Time) (deadline host.Time) {
 	if peers == 0 {
 		return math.MaxInt64
 	}
-	if now < c.getProbeTime(hasRate) {
-		return c.getProbeTime(hasRate)
-	}
-	sendProbes := func(channel host.Channel, byteCount int) {
+	sendProbes := func(nodes api.NodeSet, channel host.Channel, byteCount int) {
 		probe := forward.EncodePathProbe(forward.PathProbe{Epoch: e.view.State.Epoch, PaddingBytes: byteCount})
-		for node := range peers.All() {
+		for node := range nodes.All() {
 			e.host.Send(node, channel, probe)
 		}
 	}
-	if hasRate {
+	switch {
+	case now < c.getProbeTime(hasRate):
+	case hasRate:
 		// Such a query concerns only the log, and its links have no capacity to spare.
-		c.rateProbedAt, c.unanswered, c.peerRate = now, peers, float64(query.LogRate)/float64(peers.Count())
-		sendProbes(host.ChannelReplication, 1)
-	} else {
-		c.passageProbedAt, c.unanswered = now, 0
-		sendProbes(host.ChannelReplication, pathProbeBytes)
-		sendProbes(host.ChannelReply, pathProbeBytes)
+		c.rateProbedAt, c.measured, c.unanswered = now, peers, peers
+		sendProbes(peers, host.ChannelReplication, 1)
+	default:
+		c.passageProbedAt, c.measured, c.unanswered = now, 0, 0
+		sendProbes(peers, host.ChannelReplication, pathProbeBytes)
+		sendProbes(peers, host.ChannelReply, pathProbeBytes)
+	}
+	if hasRate && c.measured != 0 {
+		if transferAt := c.rateProbedAt + maxProbeRoundTrip; c.unanswered != 0 && now < transferAt {
+			return transferAt
+		}
+		nodes, byteCount := c.startTransfers(now, query.LogRate)
+		sendProbes(nodes, host.ChannelReplication, byteCount)
 	}
 	return c.getProbeTime(hasRate)
 }
@@ -134,9 +151,7 @@ func (e *Engine) receivePathProbe(from api.NodeID, channel host.Channel, payload
 	case channel != host.ChannelRequest && probe.PaddingBytes > 0:
 		e.host.Send(from, channel, forward.EncodePathProbe(forward.PathProbe{Epoch: probe.Epoch}))
 	case channel == host.ChannelReplication:
-		if byteCount := e.successorCheck.recordLogAnswer(now, from); byteCount > 0 {
-			e.host.Send(from, channel, forward.EncodePathProbe(forward.PathProbe{Epoch: probe.Epoch, PaddingBytes: byteCount}))
-		}
+		e.successorCheck.recordLogAnswer(now, from)
 	case channel == host.ChannelMerge:
 		if e.leader != nil {
 			e.leader.search.mergeTargets = e.leader.search.mergeTargets.With(from)

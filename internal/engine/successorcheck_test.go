@@ -17,9 +17,10 @@ func TestAnswersCountOnlyForTheirKindOfSuccessorQuery(t *testing.T) {
 	passageQuery, rateQuery := metadata.SuccessorQuery{Nodes: nodes}, metadata.SuccessorQuery{Nodes: nodes, LogRate: 1}
 
 	t.Run("with a rate", func(t *testing.T) {
-		check, later := successorCheck{rateProbedAt: startedAt, unanswered: nodes, peerRate: 1}, startedAt+10*time.Second
+		check, later := successorCheck{rateProbedAt: startedAt, measured: nodes, unanswered: nodes}, startedAt+10*time.Second
 		check.recordLogAnswer(startedAt, peer)
 		require.Zero(t, check.selectReached(startedAt, rateQuery))
+		check.startTransfers(startedAt, rateQuery.LogRate)
 		check.recordLogAnswer(startedAt, peer)
 		check.gatewayAnswers[peer] = later + passageAnswerLifetime
 		require.Equal(t, nodes, check.selectReached(later, rateQuery))
@@ -41,9 +42,11 @@ func TestRateProbeMustArriveAtItsRate(t *testing.T) {
 	const peer, startedAt, roundTrip, transferDuration = api.NodeID(1), time.Minute, 200 * time.Millisecond, 100 * time.Millisecond
 	query := metadata.SuccessorQuery{Nodes: api.NodeSet(0).With(peer), LogRate: 10 * maxRateProbeBytes}
 	for duration, expected := range map[time.Duration]api.NodeSet{transferDuration * 9 / 10: query.Nodes, transferDuration * 11 / 10: 0} {
-		check := successorCheck{rateProbedAt: startedAt, unanswered: query.Nodes, peerRate: float64(query.LogRate)}
-		require.Equal(t, maxRateProbeBytes, check.recordLogAnswer(startedAt+roundTrip, peer))
-		require.Zero(t, check.recordLogAnswer(startedAt+2*roundTrip+duration, peer))
+		check := successorCheck{rateProbedAt: startedAt, measured: query.Nodes, unanswered: query.Nodes}
+		check.recordLogAnswer(startedAt+roundTrip, peer)
+		_, byteCount := check.startTransfers(startedAt+roundTrip, query.LogRate)
+		require.Equal(t, maxRateProbeBytes, byteCount)
+		check.recordLogAnswer(startedAt+2*roundTrip+duration, peer)
 		require.Equal(t, expected, check.selectReached(startedAt+time.Second, query))
 	}
 }

@@ -39,6 +39,8 @@ const (
 
 // fanOut is the part of the leader's Sender that routes frames through relays.
 type fanOut struct {
+	// shardBytes counts what it has sent to relays.
+	shardBytes int64
 	*Sender
 	progress     *Progress
 	links        linkMonitor
@@ -232,6 +234,7 @@ func (f *fanOut) sendChunk(now host.Time, cohort api.NodeSet, frames []logentry.
 			shard.Recipients &^= chunk.relays
 		}
 		f.log.host.Send(relay, host.ChannelReplication, shard.encodeHeader(f.epoch), shards[shard.Number])
+		f.shardBytes += int64(len(shards[shard.Number]))
 		shard.Number++
 	}
 	for node := range cohort.All() {

@@ -75,6 +75,15 @@ func (p *Progress) GetThroughput() Throughput { return p.throughput.Throughput }
 // GetDeliveredBytes returns the total of which Throughput.DeliveryRate is the rate.
 func (p *Progress) GetDeliveredBytes() int64 { return p.throughput.deliveredBytes }
 
+// GetSentBytes returns how much of the log a leader's Sender has passed to its connections. Unlike GetDeliveredBytes, that
+// omits the copies that relays make, and includes what still waits in buffers.
+func (s *Sender) GetSentBytes() int64 {
+	if s.fanOut == nil {
+		return s.sentBytes
+	}
+	return s.sentBytes + s.fanOut.shardBytes
+}
+
 // hasOwnCause reports whether the replica's last Confirm explains lag by something other than the network.
 func (r *replica) hasOwnCause(lag time.Duration) bool {
 	return r.IsDiskSlow || r.IsDiskFull || r.Rebuilding || r.AwaitsControlState || lag <= 3*r.WriteDuration

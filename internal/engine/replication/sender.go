@@ -16,6 +16,8 @@ import (
 
 // Sender streams a reconciled log to the replicas that name this node as their source, for one epoch.
 type Sender struct {
+	// sentBytes counts the frames of its Appends.
+	sentBytes int64
 	// WithheldIndex, unless 0, is the first index that no read replica may receive yet. The leader sets it.
 	WithheldIndex uint64
 
@@ -266,6 +268,7 @@ func (s *Sender) send(now host.Time, target *subscriber, frames []logentry.Frame
 func (s *Sender) sendAppend(target *subscriber, message *Append) {
 	message.Prerequisites = s.getPrerequisites()
 	message.SentAt = s.log.host.Now()
+	s.sentBytes += int64(sumFrameBytes(message.Frames))
 	s.log.host.Send(target.node, host.ChannelReplication, message.encode(s.epoch, target.session)...)
 }
 

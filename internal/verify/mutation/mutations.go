@@ -419,7 +419,7 @@ var mutations = []mutation{
 	{"stall_needs_failed_writes", "engine/stall.go", ":= l.doWritesFail(now, areRequestsBlocked)", ":= true"},
 	{"stall_spares_slow_disks", "engine/stall.go", "running & l.progress.SelectUnimpaired(now, lateLag)", "running"},
 	{"stall_awaits_merge_path", "engine/stall.go", "if stall.mustMerge", "if false"},
-	{"successor_link_is_faster", "engine/stall.go", "minLinkGain*float64(s.sentBytes)", "0*float64(s.sentBytes)"},
+	{"successor_link_is_faster", "engine/stall.go", "minLinkGain*float64(carriedBytes)", "0*float64(carriedBytes)"},
 	{"stall_names_affected_node", "engine/health.go", "if candidates == followers", "if true"},
 	{"memory_handover_backs_off", "engine/health.go", "if followsLeadership", "if false && followsLeadership"},
 	{"late_writes_count", "engine/health.go", "hasErrors || isLate", "hasErrors || (false && isLate)"},

@@ -37,7 +37,10 @@ func TestFailingLeaderIsReplaced(t *testing.T) {
 		"full disk":  func(s *loadScenario, leader *node) { s.reportLowSpace(leader.name) },
 		"slow disk":  func(_ *loadScenario, leader *node) { leader.extraDiskDelay = 400 * time.Millisecond },
 		"slow store": func(_ *loadScenario, leader *node) { leader.setStalled(true, host.QueueApply) },
-		"slow link":  func(s *loadScenario, leader *node) { s.network.limitUplink(leader, 0.5*writeRate) },
+		"delayed link": func(s *loadScenario, leader *node) {
+			s.network.addFault(&linkFault{matches: selectOutbound(newNodeSet(leader)), delay: 130 * time.Millisecond})
+		},
+		"slow link": func(s *loadScenario, leader *node) { s.network.limitUplink(leader, 0.5*writeRate) },
 	} {
 		for _, members := range []topology{threeNodes, threeByThree} {
 			t.Run(fmt.Sprint(name, "/", members), func(t *testing.T) {
