@@ -123,7 +123,7 @@ The rows are in the order of the runs, and times are in ms.
 | Documents | All | 6.5; **16.9** | 26 | 100 | 223 | 0.1 |
 
 **The rate is met, and was before these changes. The p99 was 1.35 times the main job's in one run, and 4.6 times in the other.** One run of the earlier commit cannot show that the changes improved the tail.
-In both slow runs, the slowest 1% spent 27 to 32 ms in `prefetch`, against 1.5 in the fast one. That stall is not diagnosed. The next step is an execution trace of the leader during one.
+In both slow runs, the slowest 1% spent 27 to 32 ms in `prefetch`, against 1.5 in the fast one. [A later trace](leader-reads.md#the-30-ms) of a leader with few cores showed such a wait to be one for a processor.
 
 | Large data on that machine: three nodes, 3 million bookings and as many shipments, 4 GB of store in 700 MiB, 20 s with a switchover, no steal | Result |
 |---|---|
