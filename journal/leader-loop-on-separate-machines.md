@@ -1,0 +1,6 @@
+# The leader's loop on separate machines
+
+**Problem.** On separate machines, 0.5.0 gave only 55% strict receipts at 90,000 writes/s without a fault, where a model without a database gave 99%. Its loop took 9.5 µs a write there, and 2.5 at the ceiling on one machine.
+
+**Question for separate machines.** What makes up those 9.5 µs, and which of the leader's queues use up the scope's 20 ms? One machine has faster processors, no tunnel and no sync, so it cannot say which of those matters.
+The smallest set that runs the main job has nine data machines, a witness and ten machines for the clients.
