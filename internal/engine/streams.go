@@ -202,10 +202,13 @@ func (e *Engine) flushStream(now host.Time, s *stream, unixMillis int64) {
 
 // sendReplyBatch takes ownership of batch. node is the one that has sent the stream's requests.
 func (e *Engine) sendReplyBatch(node api.NodeID, batch *forward.ReplyBatch) {
-	if send := e.config.SendRouterReplies; send != nil && node == e.view.Self && batch.Stream.Router != 0 {
-		send(batch, e.view.State.Version)
+	sendToRouter, stateVersion := e.config.SendRouterReplies, e.view.State.Version
+	if sendToRouter != nil && node == e.view.Self && batch.Stream.Router != 0 {
+		host.RunOutput(e.host, func(host.SendFunc) { sendToRouter(batch, stateVersion) })
 		return
 	}
-	e.host.Send(node, host.ChannelReply, forward.EncodeReplies(batch))
-	batch.Recycle()
+	host.RunOutput(e.host, func(send host.SendFunc) {
+		send(node, host.ChannelReply, forward.EncodeReplies(batch))
+		batch.Recycle()
+	})
 }

@@ -77,6 +77,7 @@ const (
 	QueueRead                 // Parallel: short reads on the commit path.
 	QueueBulk                 // Parallel: catch-up reads, checkpoints and scans.
 	QueueFrame                // Serial: the encoding of large frames, which no read may delay.
+	QueueOutput               // Serial: computations of under a millisecond. The machine's later messages may wait for them.
 	QueueCount
 )
 
@@ -116,6 +117,25 @@ type Preparer interface {
 	// Prepare runs on the goroutine that has received a message, concurrently with the machine, and does not block.
 	// Unless the result is nil, the host calls it in place of Receive. The host may also skip Prepare.
 	Prepare(from api.NodeID, channel Channel, payload []byte) (receive func())
+}
+
+// SendFunc is Host.Send.
+type SendFunc func(to api.NodeID, channel Channel, parts ...[]byte)
+
+// OutputStage is a Host that computes and sends a machine's messages outside that machine.
+type OutputStage interface {
+	// QueueOutput has the meaning of RunOutput.
+	QueueOutput(work func(send SendFunc))
+}
+
+// RunOutput calls work at once, or later outside the machine, in the order of the machine's calls of Send and RunOutput.
+// So work must not block, and may use only immutable values and state that belongs to such work.
+func RunOutput(h Host, work func(send SendFunc)) {
+	if stage, hasStage := h.(OutputStage); hasStage {
+		stage.QueueOutput(work)
+	} else {
+		work(h.Send)
+	}
 }
 
 // CheckError reports whether err is nil. Otherwise it stops the node, naming the action that failed.

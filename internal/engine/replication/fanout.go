@@ -45,7 +45,6 @@ type fanOut struct {
 	progress     *Progress
 	links        linkMonitor
 	policy       relayPolicy
-	codec        stripeCodec
 	relays       [api.MaxMembers]relayRecord
 	reachability [api.MaxMembers]reachability
 	reviewedAt   host.Time
@@ -57,6 +56,8 @@ type fanOut struct {
 	chunkBytes int
 	// backlogLimiter paces the chunks to the cohorts other than the main ones.
 	backlogLimiter pacing.Limiter
+	// codec belongs to the work of host.RunOutput.
+	codec stripeCodec
 }
 
 // SetProgress gives the Sender of the leader the topology and the replicas' states, which lets it use relays. Their
@@ -227,16 +228,8 @@ func (f *fanOut) sendChunk(now host.Time, cohort api.NodeSet, frames []logentry.
 	chunk := &relayedChunk{frames: frames, sentAt: now, recipients: cohort, relays: f.chooseRelays(now, timely, width)}
 	chunk.dueAt = now + f.estimateQueueDelay(timely)
 	shard := f.newShard(frames, max(chunk.relays.Count()-1, 1))
-	shards := f.codec.encode(joinFrames(frames), shard.DataCount)
-	for relay := range chunk.relays.All() {
-		shard.Recipients = cohort.Without(relay)
-		if shard.DataCount == 1 {
-			shard.Recipients &^= chunk.relays
-		}
-		f.log.host.Send(relay, host.ChannelReplication, shard.encodeHeader(f.epoch), shards[shard.Number])
-		f.shardBytes += int64(len(shards[shard.Number]))
-		shard.Number++
-	}
+	f.sendShards(shard, frames, chunk.relays, cohort)
+	f.shardBytes += int64(chunk.relays.Count() * shard.getShardBytes())
 	for node := range cohort.All() {
 		target := f.subscribers[node]
 		target.recordSent(now, frames)
@@ -246,6 +239,22 @@ func (f *fanOut) sendChunk(now host.Time, cohort api.NodeSet, frames []logentry.
 	f.chunks.PushBack(chunk)
 	f.chunkBytes += shard.ByteCount
 	f.allowForCopies(now, cohort, timely)
+}
+
+// sendShards sends one shard of frames to each relay, for the rest of cohort. shard has their common fields.
+func (f *fanOut) sendShards(shard Shard, frames []logentry.Frame, relays, cohort api.NodeSet) {
+	epoch := f.epoch
+	host.RunOutput(f.log.host, func(send host.SendFunc) {
+		shards := f.codec.encode(joinFrames(frames), shard.DataCount)
+		for relay := range relays.All() {
+			shard.Recipients = cohort.Without(relay)
+			if shard.DataCount == 1 {
+				shard.Recipients &^= relays
+			}
+			send(relay, host.ChannelReplication, shard.encodeHeader(epoch), shards[shard.Number])
+			shard.Number++
+		}
+	})
 }
 
 func (f *fanOut) newShard(frames []logentry.Frame, dataCount int) Shard {

@@ -48,16 +48,16 @@ type event struct {
 // Loop drives one host.Machine: it handles every queued event, then calls Advance.
 type Loop struct {
 	config Config
-	pools  [host.QueueCount]workerPool
-	alarm  *alarm.Alarm
+	// pools lacks host.QueueOutput, whose work output runs.
+	pools [host.QueueOutput]workerPool
+	alarm *alarm.Alarm
 	// wakeup passes the ownership to the loop's own goroutine.
 	wakeup     chan struct{}
 	goroutines sync.WaitGroup
 	isStopped  atomic.Bool
 	busyTime   atomic.Int64
 	owner      ownerState
-	// nonLogBytes belongs to the machine.
-	nonLogBytes int64
+	output     outputStage
 	// preparer is set by Start if the machine is one.
 	preparer atomic.Pointer[host.Preparer]
 
@@ -82,8 +82,10 @@ func New(config Config) (*Loop, error) {
 	}
 	config.Clock = cmp.Or(config.Clock, new(Clock))
 	l := &Loop{config: config, alarm: deadlineAlarm, wakeup: make(chan struct{}, 1)}
+	l.output.wakeup, l.output.stopped = make(chan struct{}, 1), make(chan struct{})
 	l.drained.L = &l.mutex
-	for queue := range host.QueueCount {
+	l.output.loop = l
+	for queue := range host.QueueOutput {
 		l.pools[queue].limit = workerLimits[queue]
 		l.pools[queue].wakeLoop, l.pools[queue].runLoop = l.wakeForPending, l.RunPending
 		l.pools[queue].runTask = func(t task) {
@@ -104,12 +106,15 @@ func (l *Loop) Start(machine host.Machine) {
 	}
 	l.goroutines.Go(l.runOwnGoroutine)
 	l.goroutines.Go(l.watchAlarm)
+	l.goroutines.Go(l.output.runOwnGoroutine)
 }
 
 // Stop makes the loop discard its events, its output and the work that has not started. It does not block.
 func (l *Loop) Stop() {
 	l.mutex.Lock()
-	l.isStopped.Store(true)
+	if !l.isStopped.Swap(true) {
+		close(l.output.stopped)
+	}
 	l.inbox = nil
 	l.drained.Broadcast()
 	l.mutex.Unlock()
@@ -205,32 +210,10 @@ func (l *Loop) Now() host.Time { return l.config.Clock.Now() }
 // WallTime implements host.Host.
 func (l *Loop) WallTime() time.Time { return l.config.Clock.WallTime() }
 
-// Send implements host.Host.
-func (l *Loop) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
-	for i := 0; i < len(parts) && channel != host.ChannelReplication; i++ {
-		l.nonLogBytes += int64(len(parts[i]))
-	}
-	switch {
-	case l.isStopped.Load():
-	case l.owner.directSendCount > 0 && l.config.SendDirectly != nil:
-		l.owner.directSendCount--
-		l.config.SendDirectly(to, channel, parts...)
-	default:
-		l.config.Send(to, channel, parts...)
-	}
-}
-
-// GetNonLogBytes returns how much the machine has sent on other channels than host.ChannelReplication. Only the
-// machine may call it.
-func (l *Loop) GetNonLogBytes() int64 { return l.nonLogBytes }
-
 // GetNetworkBacklog implements host.Host.
 func (l *Loop) GetNetworkBacklog(to api.NodeID, channel host.Channel) int {
 	return l.config.GetNetworkBacklog(to, channel)
 }
-
-// Run implements host.Host.
-func (l *Loop) Run(queue host.Queue, work, done func()) { l.pools[queue].submitTask(task{work, done}) }
 
 // Fail implements host.Host. The machine receives no further call.
 func (l *Loop) Fail(err error) {

@@ -17,9 +17,6 @@ import (
 const (
 	// maxBorrowedTime is how long after its first pass began a borrowed goroutine may start another.
 	maxBorrowedTime = 200 * time.Microsecond
-	// maxDirectSends is the number of messages that the owner of a previously idle loop writes itself. Further
-	// messages, and those of a busy loop, are written in parallel by the transport's goroutines.
-	maxDirectSends = 2
 	// maxSleep bounds how late a deadline is noticed after a suspend, which the alarm does not count.
 	maxSleep = time.Second
 	// An alarm that is early but at least minKeptDelay away stays as it is, because the deadline will probably change
@@ -38,8 +35,8 @@ type ownerState struct {
 	alarmAt host.Time
 	// isDue says that the deadline of the last Advance had already passed.
 	isDue bool
-	// directSendCount is how many more messages Send writes itself.
-	directSendCount int
+	// outputs holds those of the current pass.
+	outputs []output
 	// deferred holds the tasks of RunAfterPass.
 	deferred []func()
 }
@@ -49,7 +46,12 @@ func (l *Loop) runOwnGoroutine() {
 	for !l.isStopped.Load() {
 		l.runPass()
 		runTasks(l.takeDeferred(nil))
-		if l.releaseIfIdle() {
+		if !l.releaseIfIdle() {
+			l.output.startOwnGoroutine()
+			continue
+		}
+		l.output.runPending()
+		if !l.acquireForPending() {
 			<-l.wakeup
 		}
 	}
@@ -67,8 +69,16 @@ func (l *Loop) watchAlarm() {
 // RunPending handles the queued events on the calling goroutine, unless another one is already doing so.
 // The caller must hold no lock, and must not be inside any machine.
 func (l *Loop) RunPending() {
+	// The second round continues with a frame that the first has encoded.
+	if l.borrowLoop() && l.borrowLoop() {
+		l.wakeForPending()
+	}
+}
+
+// borrowLoop makes passes and runs their output, unless the loop needs none. It reports whether that has queued a completion.
+func (l *Loop) borrowLoop() (hasCompletion bool) {
 	if !l.acquireForPending() {
-		return
+		return false
 	}
 	start, tasks := l.Now(), make([]func(), 0, 4)
 	for {
@@ -81,8 +91,11 @@ func (l *Loop) RunPending() {
 			l.wakeup <- struct{}{}
 			break
 		}
+		l.output.startOwnGoroutine()
 	}
+	hasCompletion = l.output.runPending()
 	runTasks(tasks)
+	return hasCompletion
 }
 
 // RunAfterPass has the owner run task after this pass. A borrowed goroutine releases the loop first, so task costs no wakeup
@@ -118,7 +131,6 @@ func (l *Loop) acquireForPending() bool {
 		return false
 	}
 	l.isIdle = false
-	l.owner.directSendCount = maxDirectSends
 	return true
 }
 
@@ -153,6 +165,7 @@ func (l *Loop) runPass() host.Time {
 		return start
 	}
 	deadline := o.machine.Advance()
+	o.outputs = l.output.addOutputs(o.outputs)
 	end := l.Now()
 	l.busyTime.Add(int64(end - start))
 	o.isDue = deadline <= end

@@ -9,7 +9,7 @@ import (
 )
 
 // workerLimits holds each queue's concurrency. QueueRead's covers point reads that miss every cache.
-var workerLimits = [host.QueueCount]int{
+var workerLimits = [host.QueueOutput]int{
 	host.QueueControl: 1, host.QueueLog: 1, host.QueueApply: 1, host.QueueRead: 64, host.QueueBulk: 8,
 	host.QueueFrame: 1,
 }
@@ -34,11 +34,19 @@ type workerPool struct {
 	isClosed bool
 }
 
-func (p *workerPool) submitTask(t task) {
+// addTask reports whether activateWorker must follow.
+func (p *workerPool) addTask(t task) (needsWorker bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.tasks.PushBack(t)
-	if p.activeCount == p.limit || p.isClosed {
+	return p.activeCount < p.limit
+}
+
+// activateWorker does nothing if the active workers have taken every task.
+func (p *workerPool) activateWorker() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.tasks.Len() == 0 || p.activeCount == p.limit || p.isClosed {
 		return
 	}
 	p.activeCount++

@@ -47,8 +47,11 @@ func (q *workQueues) retryStalledJobs() {
 func (j *job) scheduleStep(step func()) {
 	s := j.host.simulation
 	limit := s.config.diskDelay + j.host.node.extraDiskDelay
-	if j.queue == host.QueueRead || j.queue == host.QueueFrame {
+	switch j.queue {
+	case host.QueueRead, host.QueueFrame:
 		limit /= 4
+	case host.QueueOutput:
+		limit = maxWakeDelay
 	}
 	s.schedule(s.drawDelay(limit), step)
 }
