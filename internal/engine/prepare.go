@@ -95,7 +95,7 @@ func (e *Engine) acceptBatch(from api.NodeID, batch *queuedBatch) {
 		if batch.prepared.Abandon(); isCurrent {
 			l.paths.recordLoss(now)
 		}
-		e.sendReplyBatch(from, &forward.ReplyBatch{Stream: batch.Stream, Reset: true})
+		e.sendReplyBatch(from, &forward.ReplyBatch{Stream: batch.Stream, Reset: true}, nil, nil)
 		return
 	}
 	l.paths.recordBatch(now, from, batch)

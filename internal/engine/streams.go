@@ -68,7 +68,9 @@ type stream struct {
 	mirror     streamMirror
 	gate       replyGate
 	credits    streamCredits
-	timeline   stages.Timeline
+	journal    stages.Journal
+	// timeline belongs to the work of host.RunOutput.
+	timeline *stages.Timeline
 }
 
 type queuedBatch struct {
@@ -136,9 +138,9 @@ func (s *stream) chargeDeferrals() bool {
 }
 
 func newStream(set *streamSet, node api.NodeID, id forward.StreamID) *stream {
-	s := &stream{set: set, node: node, reply: forward.ReplyBatch{Stream: id}}
+	s := &stream{set: set, node: node, reply: forward.ReplyBatch{Stream: id}, timeline: new(stages.Timeline)}
 	s.queue = txn.NewQueue(s)
-	s.queue.ObserveLate = s.timeline.MarkLate
+	s.queue.ObserveLate = s.journal.MarkLate
 	return s
 }
 
@@ -166,7 +168,7 @@ func (s *stream) refuseExpired(now host.Time) {
 		for offset, request := range batch.Requests {
 			if !batch.opened.IsSequenced(offset) {
 				commit.Caller{Client: s, Tag: request.Tag, Kind: request.Kind}.Respond().Error = err
-				s.timeline.MarkRefused(request.Tag)
+				s.journal.MarkRefused(request.Tag)
 			}
 		}
 		s.removeBatch(0)
@@ -194,20 +196,24 @@ func (e *Engine) flushStream(now host.Time, s *stream, unixMillis int64) {
 		}
 		reply.Sequence++
 		reply.Credits = s.credits.TakeCredits()
-		batch := reply.TakeResponses(count)
-		batch.Runs = s.timeline.AppendRuns(nil, batch.Responses, e.host.Now())
-		e.sendReplyBatch(s.node, batch)
+		e.sendReplyBatch(s.node, reply.TakeResponses(count), s.timeline, s.takeEvents())
 	}
 }
 
-// sendReplyBatch takes ownership of batch. node is the one that has sent the stream's requests.
-func (e *Engine) sendReplyBatch(node api.NodeID, batch *forward.ReplyBatch) {
-	sendToRouter, stateVersion := e.config.SendRouterReplies, e.view.State.Version
-	if sendToRouter != nil && node == e.view.Self && batch.Stream.Router != 0 {
-		host.RunOutput(e.host, func(host.SendFunc) { sendToRouter(batch, stateVersion) })
-		return
-	}
+// sendReplyBatch takes ownership of batch. node is the one that has sent the stream's requests. Unless timeline is nil, it
+// gets events, and then gives the responses their stages.
+func (e *Engine) sendReplyBatch(node api.NodeID, batch *forward.ReplyBatch, timeline *stages.Timeline, events []stages.Event) {
+	isLocalRouter := e.config.SendRouterReplies != nil && node == e.view.Self && batch.Stream.Router != 0
+	stateVersion := e.view.State.Version
 	host.RunOutput(e.host, func(send host.SendFunc) {
+		if timeline != nil {
+			applyEvents(timeline, events)
+			batch.Runs = timeline.AppendRuns(nil, batch.Responses, e.host.Now())
+		}
+		if isLocalRouter {
+			e.config.SendRouterReplies(batch, stateVersion)
+			return
+		}
 		send(node, host.ChannelReply, forward.EncodeReplies(batch))
 		batch.Recycle()
 	})

@@ -122,7 +122,7 @@ func (set *streamSet) setProgress(now host.Time, progress streamProgress) {
 	}
 	set.progress = progress
 	set.parked = slices.DeleteFunc(set.parked, func(s *stream) bool {
-		s.timeline.MarkProgress(progress.framedIndex, progress.safeIndex, now)
+		s.journal.MarkProgress(progress.framedIndex, progress.safeIndex, now)
 		// holdUnrecorded records the gateway of a weak write together with its grant.
 		needsRecord := progress.needsTableGrant && !previous.needsTableGrant && s.weakIndex > progress.safeIndex
 		if !s.isReplaced && (needsRecord || (s.awaitsProof() && progress.proof != previous.proof)) {

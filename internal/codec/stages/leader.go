@@ -46,7 +46,7 @@ type turnRecord struct {
 	startTime [Rule - Sequence + 1]host.Time
 }
 
-// Timeline is the leader's record of one stream's recent requests. The zero value is ready to use.
+// Timeline is the leader's record of one stream's recent requests, which follows that stream's Journal. The zero value is ready to use.
 //
 // A request's stages are those of its batch until it is sequenced, and those of its turn from then on. Most requests have
 // the turn that admits their batch, so only one that has waited for its reads or its session needs a record of its own.
@@ -60,39 +60,24 @@ type Timeline struct {
 	unframedCount, unsafeCount int
 	// lateTurns maps the tag of a request that has waited to its turn, or to 0 if it was refused, until its response leaves.
 	lateTurns map[uint64]uint64
-	// hasLateRequest says that lateTurns names the next turn.
-	hasLateRequest bool
 	// unansweredCount requests have been added and have had no run.
 	unansweredCount int
 }
 
-// AddBatch records a batch that reached this process at arrivedAt. Its tags exceed all earlier ones.
-func (t *Timeline) AddBatch(sequence uint64, requests []api.Request, arrivedAt, now host.Time) {
-	if len(requests) == 0 {
-		return
-	}
+func (t *Timeline) addBatch(batch batchRecord, requestCount int) {
 	if t.unansweredCount == 0 {
 		// A quiet stream then reuses a few cache lines, where it would otherwise cycle through 700 kB.
 		t.batches.Clear()
 		t.turns.Clear()
 		t.unsequencedCount, t.unframedCount, t.unsafeCount = 0, 0, 0
 	}
-	t.unansweredCount += len(requests)
+	t.unansweredCount += requestCount
 	if t.batches.Len() == maxTimelineLength {
 		t.batches.PopFront()
 	}
-	t.batches.PushBack(batchRecord{sequence, requests[0].Tag, requests[len(requests)-1].Tag, arrivedAt, now, 0})
+	t.batches.PushBack(batch)
 	t.unsequencedCount = min(t.unsequencedCount+1, t.batches.Len())
 }
-
-// MarkLate records that the running turn has sequenced a request after its batch's admission.
-func (t *Timeline) MarkLate(tag uint64) {
-	t.setLateTurn(tag, t.lastTurn+1)
-	t.hasLateRequest = true
-}
-
-// MarkRefused records that a request has ended in Prefetch.
-func (t *Timeline) MarkRefused(tag uint64) { t.setLateTurn(tag, 0) }
 
 func (t *Timeline) setLateTurn(tag, turn uint64) {
 	if t.lateTurns == nil {
@@ -103,24 +88,16 @@ func (t *Timeline) setLateTurn(tag, turn uint64) {
 	}
 }
 
-// IsSequencingNew reports whether MarkSequenced would record a turn.
-func (t *Timeline) IsSequencingNew(sequence uint64) bool {
-	return t.hasLateRequest || t.hasUnsequencedBatch(sequence)
-}
-
 func (t *Timeline) hasUnsequencedBatch(sequence uint64) bool {
 	return t.unsequencedCount > 0 && t.batches.At(t.batches.Len()-t.unsequencedCount).sequence <= sequence
 }
 
-// MarkSequenced records a turn from start to end. It has admitted the remaining batches up to sequence, and has logged
-// entries up to lastIndex.
-func (t *Timeline) MarkSequenced(sequence, lastIndex uint64, start, end host.Time) {
+func (t *Timeline) markSequenced(sequence, lastIndex uint64, start, end host.Time) {
 	if t.turns.Len() == maxTimelineLength {
 		t.turns.PopFront()
 	}
 	t.turns.PushBack(turnRecord{lastIndex, [...]host.Time{start, end, 0, 0}})
 	t.lastTurn++
-	t.hasLateRequest = false
 	t.unframedCount = min(t.unframedCount+1, t.turns.Len())
 	t.unsafeCount = min(t.unsafeCount+1, t.turns.Len())
 	for ; t.hasUnsequencedBatch(sequence); t.unsequencedCount-- {
@@ -131,8 +108,7 @@ func (t *Timeline) MarkSequenced(sequence, lastIndex uint64, start, end host.Tim
 	}
 }
 
-// MarkProgress records the end of the leader's log and the safe index.
-func (t *Timeline) MarkProgress(framedIndex, safeIndex uint64, now host.Time) {
+func (t *Timeline) markProgress(framedIndex, safeIndex uint64, now host.Time) {
 	t.unframedCount = t.markReached(Majority, t.unframedCount, 0, framedIndex, now)
 	t.unsafeCount = t.markReached(Rule, t.unsafeCount, t.unframedCount, safeIndex, now)
 }

@@ -26,8 +26,20 @@ func listRequests(tags ...uint64) (requests []api.Request) {
 	return requests
 }
 
+// journaledTimeline has the events of its Journal applied before each reply, as a stream's has.
+type journaledTimeline struct {
+	Journal
+	Timeline
+}
+
+func (t *journaledTimeline) AppendRuns(runs []Run, responses []api.Response, now host.Time) []Run {
+	t.Apply(t.Events)
+	t.Events = t.Events[:0]
+	return t.Timeline.AppendRuns(runs, responses, now)
+}
+
 // answerTags returns the stages that a gateway decodes for each response of one reply batch.
-func answerTags(t *testing.T, timeline *Timeline, now host.Time, tags ...uint64) (micros []LeaderMicros) {
+func answerTags(t *testing.T, timeline *journaledTimeline, now host.Time, tags ...uint64) (micros []LeaderMicros) {
 	var responses []api.Response
 	for _, tag := range tags {
 		responses = append(responses, api.Response{Tag: tag})
@@ -42,7 +54,7 @@ func answerTags(t *testing.T, timeline *Timeline, now host.Time, tags ...uint64)
 }
 
 func TestEachStageGetsItsOwnDuration(t *testing.T) {
-	var timeline Timeline
+	var timeline journaledTimeline
 	timeline.AddBatch(1, listRequests(1, 2), leaderStart, leaderStart+6*ms)
 	timeline.MarkProgress(100, 100, leaderStart+7*ms)
 	timeline.MarkSequenced(1, 102, leaderStart+13*ms, leaderStart+21*ms)
@@ -61,7 +73,7 @@ func TestEachStageGetsItsOwnDuration(t *testing.T) {
 }
 
 func TestLateRequestHasItsOwnStages(t *testing.T) {
-	var timeline Timeline
+	var timeline journaledTimeline
 	timeline.AddBatch(1, listRequests(1, 4), leaderStart, leaderStart+ms)
 	timeline.MarkSequenced(1, 102, leaderStart+3*ms, leaderStart+6*ms)
 	timeline.MarkProgress(102, 102, leaderStart+10*ms)
@@ -78,7 +90,7 @@ func TestLateRequestHasItsOwnStages(t *testing.T) {
 }
 
 func TestResponsesInAnyOrderGetTheStagesOfTheirBatch(t *testing.T) {
-	var timeline Timeline
+	var timeline journaledTimeline
 	const batchCount = maxTimelineLength + 10
 	for sequence := uint64(1); sequence <= batchCount; sequence++ {
 		timeline.AddBatch(sequence, listRequests(2*sequence, 2*sequence+1), leaderStart, leaderStart+host.Time(sequence)*ms)
@@ -160,7 +172,7 @@ func FuzzDecodeRuns(f *testing.F) {
 // BenchmarkWrite covers the work of one write in a batch of five, with the clock readings of both nodes.
 func BenchmarkWrite(b *testing.B) {
 	const batchLength, writeClockCount, batchClockCount = 5, 5, 8
-	var timeline Timeline
+	var timeline journaledTimeline
 	var runs []Run
 	var buffer []byte
 	recorder, start := NewRecorder(), time.Now()
