@@ -21,6 +21,8 @@ const (
 	maxWaitQueueTables = 2048
 	// metLookahead is how many writes ahead markMet loads. They have left the cache while they waited for the replicas.
 	metLookahead = 8
+	// minUnresolvedCapacity keeps each frame's confirmation from shrinking Tracker.unresolved, for the next writes to regrow.
+	minUnresolvedCapacity = 4096
 )
 
 // Tracker resolves the transactions of one epoch. The leader calls it only while it holds the lease.
@@ -130,11 +132,13 @@ func (e unresolvedEntry) isResolved(safeIndex uint64) bool {
 func NewTracker(
 	h host.Host, grants *Grants, durable, applied *api.NodeIndexes, logAbort func([]uint64) uint64,
 ) *Tracker {
-	return &Tracker{
+	t := &Tracker{
 		host: h, grants: grants, durable: durable, applied: applied, logAbort: logAbort,
 		waitQueueTables: fairshare.Accounts{Limit: maxWaitQueueTables, HeadroomDivisor: 1},
 		waiterBytes:     fairshare.Accounts{Limit: maxWaiterBytes, HeadroomDivisor: waiterHeadroomDivisor},
 	}
+	t.unresolved.SetBaseCap(minUnresolvedCapacity)
+	return t
 }
 
 // findWaitQueue may add a wait queue. Tables matter only to a table grant, so a user who has no capacity for them gets

@@ -40,17 +40,14 @@ func NewQueue(client commit.Client) *Queue {
 // reached the end of the batch. The batch is released once all its requests are sequenced.
 func (s *Sequencer) Admit(now host.Time, q *Queue, batch *Batch, operationBudget *int) (isAdmitted bool) {
 	s.prepareSequencing(now)
-	if batch.queue == nil {
-		batch.queue = q
-		for offset := -requestLookahead; offset < 0; offset++ {
-			s.overlay.warmRequests(batch.requests, offset)
-		}
-	}
+	batch.queue = q
 	for ; batch.admittedCount < len(batch.requests); batch.admittedCount++ {
 		if *operationBudget <= 0 {
 			return false
 		}
-		s.overlay.warmRequests(batch.requests, batch.admittedCount)
+		if batch.admittedCount%warmGroupSize == 0 {
+			s.warmRequests(batch.requests[batch.admittedCount:])
+		}
 		r := &batch.requests[batch.admittedCount]
 		switch last := q.lastWaiting[r.Session]; {
 		case last != nil:
