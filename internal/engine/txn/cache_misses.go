@@ -38,6 +38,11 @@ func (s *Sequencer) warmRequests(requests []prefetchedRequest) {
 	for _, r := range ready {
 		s.overlay.warmKeys(r)
 	}
+	for _, r := range ready {
+		if r.transaction.HasDocuments() {
+			s.overlay.warmEdits(r)
+		}
+	}
 	s.overlay.warmLinks(ready)
 }
 
@@ -58,6 +63,7 @@ func (o *overlay) warmKeys(r *prefetchedRequest) {
 	for i := range min(len(r.keys), maxPreparedOperations) {
 		cpucache.PrefetchForWrite(o.links.getBucket(r.keys[i].Hash))
 		cpucache.Prefetch(unsafe.SliceData(r.keys[i].Value.Data)) // A counter, or the header with a value's size.
+		r.keys[i].PrefetchEdit()
 	}
 	operations := r.transaction.ListEvaluatedOperations()
 	for i := range min(len(operations), maxPreparedOperations) {
@@ -69,7 +75,18 @@ func (o *overlay) warmKeys(r *prefetchedRequest) {
 	}
 	cpucache.Prefetch(unsafe.SliceData(r.Scope))
 	if cap(r.pending.entry.Writes) > len(r.pending.firstWrite) {
-		cpucache.PrefetchSliceForWrite(r.pending.entry.Writes)
+		cpucache.PrefetchSliceForWrite(r.pending.entry.Writes[:cap(r.pending.entry.Writes)])
+		cpucache.PrefetchSliceForWrite(r.pending.hashes)
+	}
+}
+
+func (o *overlay) warmEdits(r *prefetchedRequest) {
+	for i := range min(len(r.keys), maxPreparedOperations) {
+		r.keys[i].PrefetchEditResults()
+	}
+	hashes := r.pending.hashes[:cap(r.pending.hashes)]
+	for i := len(r.pending.hashes); i < min(len(hashes), maxPreparedOperations); i++ {
+		cpucache.PrefetchForWrite(o.links.getBucket(hashes[i]))
 	}
 }
 
