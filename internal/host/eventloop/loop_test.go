@@ -131,15 +131,17 @@ func TestConcurrentCallersHaveOneOwnerAndLoseNoEvent(t *testing.T) {
 	require.Positive(t, advancedCount)
 }
 
-func TestTaskDoesNotWaitForThePassOfItsWorker(t *testing.T) {
+func TestTaskDoesNotWaitForALaterPassOfItsWorker(t *testing.T) {
 	loop, finished := newTestLoop(t, Config{}), make(chan struct{})
 	loop.Start(&testMachine{})
 	loop.Post(func() {
 		loop.Run(host.QueueLog, func() { waitUntilIdle(t, loop) }, func() {
 			started := make(chan struct{})
 			loop.Run(host.QueueLog, func() { close(started) }, nil)
-			<-started
-			close(finished)
+			loop.Post(func() {
+				<-started
+				close(finished)
+			})
 		})
 	})
 	<-finished

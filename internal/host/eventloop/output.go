@@ -15,7 +15,7 @@ import (
 
 // maxDirectSends is the number of messages of one list that the stage writes itself. Further messages are written in
 // parallel by the transport's goroutines.
-const maxDirectSends = 2
+const maxDirectSends = 8
 
 // output is a worker's wakeup if pool is set, work of host.RunOutput or host.QueueOutput if that is set, or else a message.
 type output struct {

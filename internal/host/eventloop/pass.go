@@ -50,8 +50,7 @@ func (l *Loop) runOwnGoroutine() {
 			l.output.startOwnGoroutine()
 			continue
 		}
-		l.output.runPending()
-		if !l.acquireForPending() {
+		if hasCompletion := l.output.runPending(); !hasCompletion || !l.acquireForPending() {
 			<-l.wakeup
 		}
 	}
