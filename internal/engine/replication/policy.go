@@ -13,6 +13,10 @@ import (
 // route's standing queue takes half of the scopes' timeout, half of the present log rate becomes its limit, and the
 // next route is used whenever the rate is above that.
 //
+// A path can also lose most of its rate for a moment, as it does while BBR probes it. Every strict receipt then waits for
+// that link, whereas stripes need a fifth of the rate from it and can do without it. So direct fan-out also ends once
+// two links have had such a queue at different times. See journal/bugs/f1290-direct-fan-out-loses-strict-receipts.md.
+//
 // The queue may have had another cause, so a limit is retested, ever more rarely. A retest must not cause the overload
 // that it looks for: it moves the stream to the earlier route in steps, and ends once the queue outweighs its gain.
 
@@ -26,6 +30,8 @@ const (
 	retestStepCount    = 8
 	retestStepDuration = 250 * time.Millisecond
 	maxHoldDuration    = 10 * time.Minute
+	// A retest is too short to meet an intermittent queue, so it passes, and two more such queues follow.
+	intermittentHoldDuration = maxHoldDuration / 4
 )
 
 // holdTimer delays a change that has had to be undone, four times as long each time that happens soon again.
@@ -64,10 +70,20 @@ type relayPolicy struct {
 	// with a lower one.
 	queuedCount int
 	queueDelay  time.Duration
-	retest      holdTimer
+	// lastQueue is the latest network queue above overloadDelay on a single link under direct fan-out, and isIntermittent
+	// says that another link had one within retestInterval before that.
+	lastQueue      linkQueue
+	isIntermittent bool
+	retest         holdTimer
 	// retestStep of retestStepCount parts of the stream have used the previous level since steppedAt.
 	retestStep int
 	steppedAt  host.Time
+}
+
+// linkQueue records that the link to node had a queue at a time, which is 0 for none.
+type linkQueue struct {
+	node api.NodeID
+	at   host.Time
 }
 
 // newRelayPolicy starts with relays if the previous leader used them. A new leader gets the backlog of every gateway
@@ -94,9 +110,9 @@ func (p *relayPolicy) update(now host.Time, rate float64, queueDelay time.Durati
 	p.observeQueue(now, queueDelay)
 	switch {
 	case p.isOverloaded():
-		p.limitRates[p.level] = max(p.rate/2, p.minRate)
-		p.retest.start(now, retestInterval)
-		p.setLevel(now, p.level+1)
+		p.limitRoute(now, retestInterval)
+	case p.isIntermittent:
+		p.limitRoute(now, intermittentHoldDuration)
 	case p.exceedsLimit(p.rate):
 		p.setLevel(now, p.level+1)
 	case p.level == levelDirect:
@@ -109,6 +125,22 @@ func (p *relayPolicy) update(now host.Time, rate float64, queueDelay time.Durati
 	case now >= p.retest.endsAt:
 		p.advanceRetest(now)
 	}
+}
+
+// limitRoute takes the next route whenever the rate exceeds half of the present one, for at least holdDuration.
+func (p *relayPolicy) limitRoute(now host.Time, holdDuration time.Duration) {
+	p.limitRates[p.level] = max(p.rate/2, p.minRate)
+	p.retest.start(now, holdDuration)
+	p.setLevel(now, p.level+1)
+}
+
+// observeLinkQueue precedes update under direct fan-out, if the link to node alone has a queue above overloadDelay.
+func (p *relayPolicy) observeLinkQueue(now host.Time, node api.NodeID) {
+	if p.rate <= p.minRate {
+		return
+	}
+	p.isIntermittent = p.lastQueue.at != 0 && p.lastQueue.node != node && now-p.lastQueue.at < retestInterval
+	p.lastQueue = linkQueue{node, now}
 }
 
 // observeBacklog precedes update while most replicas lag, and returns the rate for it. Refusals lower the log rate then,
@@ -129,6 +161,7 @@ func (p *relayPolicy) setLevel(now host.Time, level int) {
 	p.unsettledAt = now
 	p.retestStep = 0
 	p.queuedCount = 0
+	p.lastQueue, p.isIntermittent = linkQueue{}, false
 }
 
 func (p *relayPolicy) observeQueue(now host.Time, queueDelay time.Duration) {
@@ -168,7 +201,7 @@ func (p *relayPolicy) advanceRetest(now host.Time) {
 	}
 }
 
-func (f *fanOut) updatePolicy(now host.Time) {
+func (f *fanOut) updatePolicy(now host.Time, sampled api.NodeSet) {
 	if f.log.options.FanOut != FanOutAuto {
 		// A fixed route has no retest, but its repairs and zones must follow a path that has become longer.
 		if now >= f.policy.retest.endsAt {
@@ -179,8 +212,16 @@ func (f *fanOut) updatePolicy(now host.Time) {
 	}
 	previous, wasRetesting := f.getRoute(), f.policy.retestStep > 0
 	queueDelay := f.links.slowestDelay
-	if previous == FanOutDirect && queueDelay > f.policy.overloadDelay {
-		queueDelay = min(queueDelay, f.measureNetworkDelay())
+	switch {
+	case previous != FanOutDirect:
+	case queueDelay > f.policy.overloadDelay:
+		queueDelay = min(queueDelay, findSlowestDelay(f.subscribed&f.links.nodes, f.measureNetworkDelay))
+	default:
+		for node := range (sampled & f.subscribed & f.links.nodes).All() {
+			if limit := f.policy.overloadDelay; f.estimator.getQueueDelay(node) > limit && f.measureNetworkDelay(node) > limit {
+				f.policy.observeLinkQueue(now, node)
+			}
+		}
 	}
 	rate := f.estimator.logRate
 	if f.progress.states.GetMedianLag(now, f.self) > replicastate.MaxLiveLag {
@@ -213,14 +254,11 @@ func (f *fanOut) reportChange(previous FanOut) {
 	}
 }
 
-// measureNetworkDelay returns the queueing delay of direct fan-out that the sockets account for. The rest of a round
+// measureNetworkDelay returns the queueing delay of direct fan-out that the socket to node accounts for. The rest of a round
 // trip is spent waiting for a processor, and relays would add to that.
-func (f *fanOut) measureNetworkDelay() time.Duration {
-	rate := max(f.policy.rate, f.policy.minRate, 1)
-	return findSlowestDelay(f.subscribed&f.links.nodes, func(node api.NodeID) time.Duration {
-		byteCount := f.log.host.GetNetworkBacklog(node, host.ChannelReplication)
-		return time.Duration(float64(byteCount)/rate*float64(time.Second)) - f.estimator.getBase(node)
-	})
+func (f *fanOut) measureNetworkDelay(node api.NodeID) time.Duration {
+	byteCount, rate := f.log.host.GetNetworkBacklog(node, host.ChannelReplication), max(f.policy.rate, f.policy.minRate, 1)
+	return time.Duration(float64(byteCount)/rate*float64(time.Second)) - f.estimator.getBase(node)
 }
 
 // getRoute never returns FanOutAuto.

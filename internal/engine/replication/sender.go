@@ -196,7 +196,7 @@ func (s *Sender) updateEstimates(now host.Time) {
 	}
 	if s.fanOut != nil {
 		s.fanOut.links.update(now, sampled)
-		s.fanOut.updatePolicy(now)
+		s.fanOut.updatePolicy(now, sampled)
 	}
 }
 
