@@ -215,6 +215,9 @@ func TestParallelQueueRunsUpToItsLimit(t *testing.T) {
 		for range 100 {
 			loop.Run(host.QueueBulk, func() { startedCount.Add(1); <-release }, nil)
 		}
+		loop.owner.machine = &testMachine{advance: func() host.Time { return 0 }}
+		loop.runPass() // Start would add a goroutine that waits for a descriptor, which synctest.Wait cannot.
+		loop.output.runPending()
 		synctest.Wait()
 		require.EqualValues(t, workerLimits[host.QueueBulk], startedCount.Load())
 		close(release)
@@ -224,21 +227,25 @@ func TestParallelQueueRunsUpToItsLimit(t *testing.T) {
 }
 
 func TestFailSilencesTheMachine(t *testing.T) {
-	failures, sentCount := make(chan error, 1), 0
+	failures, sentCount := make(chan error, 1), new(atomic.Int32)
 	loop := newTestLoop(t, Config{
-		Fail: func(err error) { failures <- err }, Send: func(api.NodeID, host.Channel, ...[]byte) { sentCount++ },
+		Fail: func(err error) { failures <- err }, Send: func(api.NodeID, host.Channel, ...[]byte) { sentCount.Add(1) },
 	})
-	loop.Post(func() {
-		loop.Send(0, host.ChannelReplication)
-		loop.Fail(errors.New("fsync failed"))
-		loop.Send(0, host.ChannelReplication)
-	})
-	loop.Deliver(0, host.ChannelRequest, nil)
 	machine := &testMachine{}
+	loop.Post(func() { loop.Send(0, host.ChannelReplication) })
 	loop.Start(machine)
+	require.Eventually(t, func() bool { return sentCount.Load() == 1 }, time.Minute, time.Millisecond)
+	loop.Post(func() { // These two events share the next pass.
+		loop.Post(func() {
+			loop.Send(0, host.ChannelReplication) // The failure discards the output of its whole pass.
+			loop.Fail(errors.New("fsync failed"))
+			loop.Send(0, host.ChannelReplication)
+		})
+		loop.Deliver(0, host.ChannelRequest, nil)
+	})
 	require.EqualError(t, <-failures, "fsync failed")
 	loop.Close()
-	require.Equal(t, 1, sentCount)
+	require.EqualValues(t, 1, sentCount.Load())
 	require.Zero(t, machine.receivedCount)
 }
 

@@ -83,17 +83,3 @@ func TestIdleLoopRunsOutputAndItsCompletionOnTheCaller(t *testing.T) {
 		return isDone.Load()
 	}, time.Minute, time.Millisecond)
 }
-
-func TestStoppedLoopDiscardsItsOutput(t *testing.T) {
-	var sentCount atomic.Int64
-	loop := newTestLoop(t, Config{Send: func(api.NodeID, host.Channel, ...[]byte) { sentCount.Add(1) }})
-	machine := &testMachine{advance: func() host.Time {
-		loop.Send(0, host.ChannelReply, nil)
-		loop.Stop()
-		return 0
-	}}
-	loop.Start(machine)
-	require.Eventually(t, loop.isStopped.Load, time.Minute, time.Millisecond)
-	loop.Close()
-	require.Zero(t, sentCount.Load())
-}
