@@ -16,8 +16,8 @@ import (
 const (
 	// probeInterval is how often an idle leader appends an entry, which keeps the monitor's figures current.
 	probeInterval = 100 * time.Millisecond
-	// Up to maxInlineFrameBytes, encoding and compressing a frame costs less than the further pass that follows a worker.
-	maxInlineFrameBytes = 4 << 10
+	// Up to these sizes, encoding or compressing a frame costs less than the further pass that follows a worker.
+	maxInlineEncodeBytes, maxInlineCompressBytes = 16 << 10, 4 << 10
 	// The encoding of a frame above maxOutputFrameBytes would delay the messages and replies behind it.
 	maxOutputFrameBytes = 96 << 10
 	// maxListedIndexCount ends a frame by the lists in its header, which must leave room for the largest entry.
@@ -192,12 +192,12 @@ func (b *batcher) cutFrame(now host.Time) {
 		}
 	}
 	switch {
-	case size <= maxInlineFrameBytes:
-		encode()
-		appendEncoded()
-	case size <= maxOutputFrameBytes && compression == logentry.CompressionNone:
+	case size > maxOutputFrameBytes || (size > maxInlineCompressBytes && compression != logentry.CompressionNone):
+		b.host.Run(host.QueueFrame, encode, appendEncoded)
+	case size > maxInlineEncodeBytes:
 		b.host.Run(host.QueueOutput, encode, appendEncoded)
 	default:
-		b.host.Run(host.QueueFrame, encode, appendEncoded)
+		encode()
+		appendEncoded()
 	}
 }

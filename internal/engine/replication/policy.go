@@ -216,6 +216,8 @@ func (f *fanOut) updatePolicy(now host.Time, sampled api.NodeSet) {
 	case previous != FanOutDirect:
 	case queueDelay > f.policy.overloadDelay:
 		queueDelay = min(queueDelay, findSlowestDelay(f.subscribed&f.links.nodes, f.measureNetworkDelay))
+	case f.links.nodes&^f.progress.states.GetLive() != 0 || f.progress.states.GetUnsettled() != 0:
+		f.policy.lastQueue = linkQueue{} // A catch-up fills links too, and stripes would take the rate that it needs.
 	default:
 		for node := range (sampled & f.subscribed & f.links.nodes).All() {
 			if limit := f.policy.overloadDelay; f.estimator.getQueueDelay(node) > limit && f.measureNetworkDelay(node) > limit {
