@@ -8,3 +8,5 @@ The smallest set that runs the main job has nine data machines, a witness and te
 **Second question.** Which shape of the loop keeps receipts strict when the leader is short of capacity? The first set had only fast processors, so the leader gets three cores, or twice the load.
 
 **Third question.** Two runs of one build differed by 40% in the sequencer's time, so separate runs cannot rank the shapes. Which wins when they alternate every second within one run? And are the lags of 200 ms under direct fan-out BBR's probes?
+
+**Fourth question.** How do the result and 0.5.0 compare with the model on one set, in health, under both faults, with documents and with 200 routers?
