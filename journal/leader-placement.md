@@ -1,5 +1,7 @@
 # Which node leads
 
+[A later design](failing-leader.md) has replaced the rule for a leader that lacks CPU time.
+
 **Problem.** With 120 ms of delay on the leader's link, every write took 245 ms until an operator acted. And 4 of 14 failovers moved
 leadership to another group, which changes what `ORIGIN_GROUP` means.
 

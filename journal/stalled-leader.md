@@ -1,5 +1,7 @@
 # Replacing a leader that holds its lease but cannot commit
 
+[A later design](failing-leader.md) has replaced the rules for what counts as failing, the veto of weak receipts, and the timeouts of 15 s.
+
 ## The problem
 
 A lease needs only small messages on the control connections. A leader kept it while its log was blocked ([F306](bugs/f306-stalled-leader-log.md)) or its link was saturated ([F59](bugs/f59-saturated-leader.md)), and writes failed beside healthy nodes.

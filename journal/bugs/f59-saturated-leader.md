@@ -1,7 +1,5 @@
 # F59: a leader with a saturated link kept leading
 
-**Open in part;** see [what remains](#what-remains).
-
 **Found by** a model-written test of slow links.
 
 **How it showed.** With 1 MB/s of writes and a leader's link of 1.5 MB/s, most writes failed for a minute or more beside eight unlimited links. `switchover` was refused, and `status` blamed each replica's link.
@@ -53,11 +51,15 @@ the leader resigns once writes fail, and its successor is the test. [The stalled
 
 **Tests.** `TestLeaderOnASaturatedLinkIsReplaced` and `cases_saturation_test.go` in the simulator; `TestBurstOnEqualLinksStopsNoRequest` and `TestSwitchoverLeavesASaturatedLeader`.
 
-## What remains
+## Weak writes
 
-A leader with a blocked or saturated link stays while any weak write commits, until an operator runs `switchover`. One weak receipt resets `logStall`, however many stronger writes fail.
+That fix left a leader in place while any weak write committed, however many stronger ones failed. It also needed a lag of 1 s, which the admission control prevents by refusing writes: at 90,000 writes/s on a link of 25 MB/s, the leader stayed and a third of the writes failed.
 
-One experiment let weak receipts prevent the resignation only if they are at least half as many as the failures of a 2 s stall. With a blocked log and 2% `async` writes, the successes rose from 59 to about 2,660 of 3,000 in the simulator.
-The 32 tests of stalls, saturation and successors passed, and those of convergence were not run. The price is a fence until the merge. It is not in the code.
+Now [the share of the writes that fail or are late](../failing-leader.md) decides, with a lag of 150 ms, and that leader is replaced after 1.7 s. While the log is blocked, one failed write is enough.
+The successor must send 1.5 times what the leader's link has carried, replies included. That is the probe that F192 had found unsound without such a count.
 
-`TestKnownBugF59FewWeakWritesKeepALeaderWithABlockedLog` is the expected failure. It does not cover the needless elections between equal links that all lack the capacity.
+**Cost.** The tables of weak writes that only the old leader holds are fenced until the merge: for about 1.5 s in the simulator, after 2.5 s of `ASYNC` writes. If that fence would expire, or if weak scopes still serve nine tenths of the writes, the leader first probes the merge's connections, and stays if they fail.
+
+**Tests.** `TestWeakWritesDoNotKeepALeaderWithABlockedLog` and `TestStalledLeaderStaysWhileItsSuccessorWouldDeclareWritesLost`.
+
+A link that delays only the requests remains, as [F1241](f1241-leader-with-slow-inbound-link-stays.md).

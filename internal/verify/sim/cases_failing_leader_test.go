@@ -133,12 +133,14 @@ func TestWeakWritesDoNotKeepALeaderWithABlockedLog(t *testing.T) {
 	} {
 		for _, gateway := range []string{"a1", "a3"} {
 			t.Run(fmt.Sprint(len(scopes), "/", gateway), func(t *testing.T) {
-				s := startStallScenario(t, threeNodes, scopes...)
-				s.gateway, s.value = gateway, "v"
-				s.confineLog("a1")
-				require.NotEqual(t, "a1", s.requireOneReplacement(maxReplacementTime+time.Second))
-				require.Empty(t, s.state.Fences)
-				require.Empty(t, s.state.Losses)
+				forEachSeed(t, func(t *testing.T) {
+					s := startStallScenario(t, threeNodes, scopes...)
+					s.gateway, s.value = gateway, "v"
+					s.confineLog("a1")
+					require.NotEqual(t, "a1", s.requireOneReplacement(maxStallGap))
+					require.Empty(t, s.state.Fences)
+					require.Empty(t, s.state.Losses)
+				})
 			})
 		}
 	}
