@@ -46,7 +46,8 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Scope implication](scope-implication.md) | How to decide that one rule implies another |
 | [Lost writes](lost-writes.md) | Listing them from the gateways, proving the list complete, and resubmitting them |
 | [Gateway resends](gateway-resends.md) | What may be resent after a failover, in which order, and on a fenced table |
-| [A failover's backlog](failover-backlog.md) | Why a read and then a write waited twice, and which calls may pass the backlog |
+| [The order of a failover's backlog](failover-backlog.md) | Why a read and then a write waited twice, and which calls may pass the backlog |
+| [Recovery after an outage](recovery-after-an-outage.md) | Why clients' resends outlasted an outage, and what a server keeps without a leader |
 | [Request identity](request-identity.md) | User, ID and fingerprint; conflicts and cancellations as log entries |
 | [Final errors](final-errors.md) | Why `REFUSED` and `ABORTED` cancel their ID, who cancels, and when nothing is logged |
 | [A stalled leader](stalled-leader.md) | Replacing a leader that holds its lease but cannot commit |
@@ -124,6 +125,9 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [One machine](one-machine.md) | What limits ten nodes that share cores and a disk |
 | [One reservation for work in progress](memory-reservation.md) | Bytes are reserved before they are allocated; what keeps a share of its own |
 | [The memory of evaluation](evaluation-memory.md) | Edits, prefetches, expiry and builds; why gateways still resend a request whose leader has died |
+| [The leader's loop on separate machines](leader-loop-on-separate-machines.md) | What its time consists of, its roofline, and what stands in the way of 3 µs and 600,000 writes/s |
+| [The output stage](output-stage.md) | Frames, stripes, replies and wakeups after the pass; why polling lost |
+| [The leader's reads](leader-reads.md) | The 30 ms in `prefetch`, entry lists, the zero page, and what a query and an edit still cost |
 | [What the fixes of 0.6.0 cost](cost-of-fixes-0.6.0.md) | The main job and the documents workload against 0.5.0 |
 | **Clients and operation** | |
 | [Why RESP](why-resp.md) | Redis's protocol with other commands |
@@ -155,6 +159,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Indexes for ten times the memory](dense-indexes.md) | 13.5 bytes a row; the bottlenecks after that; the largest store that has run |
 | [Maintenance of a large store](large-maintenance.md) | The readahead behind a rebuild's tail; scans that are bound by the CPU; where a write's bytes go |
 | [Replica reads](replica-reads.md) | The leader named its cold keys, each to one replica; why the value log has replaced that |
+| [The log for an absent member](log-for-absent-members.md) | Which log a node keeps, how much, and what a set `log_retention` means |
 | [Rebuild](rebuild.md) | Four connections, files kept across checkpoints, and why there is one source |
 | [A rebuild that ends caught up](rebuild-convergence.md) | Two holders of the log, a busy source, and key ranges from several replicas |
 | [Long operations](long-operations.md) | The p99 during each, the pace of a mass expiry, and the row filter after a restart |
