@@ -10,3 +10,5 @@ The smallest set that runs the main job has nine data machines, a witness and te
 **Third question.** Two runs of one build differed by 40% in the sequencer's time, so separate runs cannot rank the shapes. Which wins when they alternate every second within one run? And are the lags of 200 ms under direct fan-out BBR's probes?
 
 **Fourth question.** How do the result and 0.5.0 compare with the model on one set, in health, under both faults, with documents and with 200 routers?
+
+**Fifth question.** Do a slow disk, a capped link and a starved CPU replace the leader within 3 s there, and do writes return within 5 s after a power loss of all members?
