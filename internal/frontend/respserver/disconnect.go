@@ -2,10 +2,11 @@ package respserver
 
 import (
 	"context"
-	"io"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tervola/quorate/internal/flow/overload"
 )
 
 // Only a read shows that a client has gone, and a reader that waits for earlier commands does not read. Those may block
@@ -35,9 +36,10 @@ func (c *connection) waitForReplies(maxWeight int) {
 }
 
 // observeClose follows a close that a waiting reader has found. Its unread commands are then dropped like those that it has
-// started, if the user's clients are timing out.
+// started, if the user's clients are timing out. The time since its last command is the reader's own wait, so only the
+// kernel can tell a timeout from a client that has closed its sending half at once.
 func (c *connection) observeClose() {
-	if c.mayHaveTimedOut(io.EOF) {
+	if getCloseDelay(c.socket.descriptor) >= overload.MinClientTimeout {
 		c.endInput()
 	}
 }

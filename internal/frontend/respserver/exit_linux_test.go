@@ -23,12 +23,15 @@ func getDescriptor(t *testing.T, tcp *net.TCPConn) (descriptor int) {
 func TestStalledServerTellsTimeoutsFromHalfCloses(t *testing.T) {
 	const clientCount, command = 16, "PUT t k v"
 	for name, c := range map[string]struct {
-		closesAtOnce, receivesReply bool
-		expectedDroppedCount        int
+		closesAtOnce, receivesReply, isReaderWaiting bool
+		expectedDroppedCount                         int
 	}{
 		"timeout":                        {expectedDroppedCount: clientCount},
 		"half-close":                     {closesAtOnce: true},
 		"half-close, and then its reply": {closesAtOnce: true, receivesReply: true},
+		"timeout at a waiting reader":    {isReaderWaiting: true, expectedDroppedCount: clientCount},
+		// F1320: the reader's own wait counted as the time between the last command and the close.
+		"half-close at a waiting reader": {closesAtOnce: true, isReaderWaiting: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -73,8 +76,13 @@ func TestStalledServerTellsTimeoutsFromHalfCloses(t *testing.T) {
 			}
 			calls, droppedCount := m.listStartedCalls(), 0
 			require.Len(t, calls, clientCount)
+			if c.isReaderWaiting {
+				m.loop.Time += saturationPollInterval
+			}
 			for _, client := range clients {
-				if client.mayHaveTimedOut(io.EOF) {
+				if c.isReaderWaiting {
+					client.observeClose()
+				} else if client.mayHaveTimedOut(io.EOF) {
 					client.endInput()
 				}
 			}
