@@ -58,3 +58,33 @@ func TestAbandonedWriteIsNotResentAndNotDenied(t *testing.T) {
 	require.Equal(t, api.CodeUnknown, sent.Response.Error.Code)
 	require.Equal(t, api.CodeRefused, unsent.Response.Error.Code)
 }
+
+// F1322: a call that had waited for credit expired only with the younger call before it.
+func TestCallEndsBehindAYoungerCall(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	f.setLeader(api.NoNode)
+	older := &Call{Request: newPut("older", 1), Done: func(call *Call) { f.done[call] = true }}
+	older.Ticket = new(overload.Controller).GetShare("").Admit(f.host.Time, &older.Request, 0, false)
+	f.runPartitioned(4 * time.Second)
+	f.submitRequest(nil, newPut("first", 1))
+	f.gateway.Submit(older)
+	abandoned := f.submitRequest(session, newPut("abandoned", 1))
+	f.submitRequest(nil, newPut("last", 1))
+	session.IsAbandoned.Store(true)
+	f.runPartitioned(600 * time.Millisecond)
+	f.requireCode(older, api.CodeRefused)
+	require.Equal(t, ErrAbandoned, abandoned.Response.Error)
+	f.setLeader(2)
+	require.Equal(t, []string{"first", "last"}, getKeys(f.receiveRequests()))
+}
+
+// No scan for expired calls drops a call that is large, or is abandoned just before its turn.
+func TestAbandonedCallIsDroppedAtItsTurn(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	f.receiveRequests()
+	small, large := f.submitRequest(session, newPut("small", 1)), f.submitRequest(session, newPut("large", 1<<20))
+	session.IsAbandoned.Store(true)
+	require.Empty(t, f.receiveRequests())
+	require.Equal(t, ErrAbandoned, small.Response.Error)
+	require.Equal(t, ErrAbandoned, large.Response.Error)
+}

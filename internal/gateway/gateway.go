@@ -174,6 +174,8 @@ type Gateway struct {
 	// leaderHealth is what the leader reported in its last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time
+	// leaderLostAt is the gateway's start, or the end of the last confirmed stream, or the start of the silence before that.
+	leaderLostAt host.Time
 	// credits are the last of any leader, or nil.
 	credits *overload.Credits
 
@@ -223,6 +225,7 @@ func New(config Config) *Gateway {
 	}
 	options.LargeReadBytes = cmp.Or(config.Options.LargeReadBytes, options.LargeWindowBytes)
 	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, store: config.Store, options: options}
+	g.leaderLostAt = config.Host.Now()
 	g.workRates = pacing.NewUserRates(workWeightPerSecond, workBurst)
 	g.scopeTexts = scopeTexts{recent: map[string]bool{}, reused: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
@@ -339,7 +342,7 @@ func (g *Gateway) GetStats() Stats {
 		Upstream: overload.Upstream{
 			Credits: g.credits, RoundTrip: g.stream.pipeline.roundTrip, QueuedCount: g.queues.getCount(),
 			IsConnecting: g.hasForwardedCalls() && !g.stream.confirmed, IsStalled: g.hasForwardedCalls() && lacksLeader,
-			HasOutage: lacksLeader && now-g.repliedAt > overload.MaxAge,
+			HasOutage: g.hasOutage(now),
 		},
 		InFlightCount: len(g.stream.inFlight), UsedBytes: g.memory.all.GetTotal(),
 		HasContact: g.hasContact, Leader: g.getLeaderHealth(now),

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -24,6 +25,15 @@ func (g *Gateway) getLeaderHealth(now host.Time) LeaderHealth {
 	health := g.leaderHealth
 	health.IsSilent = now-g.repliedAt > leaderSilenceTimeout+(g.options.IdleProbeInterval-idleProbeInterval)
 	return health
+}
+
+// hasOutage implements overload.Upstream.HasOutage. It does not count from repliedAt, because an idle gateway seldom asks
+// for a reply.
+func (g *Gateway) hasOutage(now host.Time) bool {
+	if g.stream.confirmed {
+		return g.stream.isSilentFor(overload.MaxAge, now)
+	}
+	return now-g.leaderLostAt >= overload.MaxAge
 }
 
 // explainRefusal replaces an overload with its cause if the calls have accumulated only because no leader takes them.

@@ -26,8 +26,8 @@ type sendQueues struct {
 	count     int
 	// unpipelinedBytes is the size of the calls without isPipelined.
 	unpipelinedBytes int
-	// bulkCutoff is the cutoff with which removeExpired last scanned bulk.
-	bulkCutoff host.Time
+	// lastCutoff is the cutoff with which removeExpired last scanned the queues.
+	lastCutoff host.Time
 }
 
 type bulkQueue struct {
@@ -202,16 +202,14 @@ func (q *sendQueues) visitQueues(visit func(queue *bulkQueue)) {
 	}
 }
 
-// removeExpired removes, from the front of each queue, the calls that have waited since cutoff. So it does with the
-// abandoned small calls, each of which keeps a closed connection in memory.
+// removeExpired removes, once per tickInterval, the calls that have waited since cutoff, and the abandoned small calls,
+// each of which keeps a closed connection in memory. small is not in order of queuedAt, which includes the wait for credit.
 func (q *sendQueues) removeExpired(cutoff host.Time) (calls []*Call) {
-	for q.small.Len() > 0 && (q.small.Front().queuedAt <= cutoff || q.small.Front().IsAbandoned()) {
-		calls = append(calls, q.popFrom(&q.small))
+	if cutoff-q.lastCutoff < tickInterval {
+		return nil
 	}
-	if cutoff-q.bulkCutoff < tickInterval {
-		return calls
-	}
-	q.bulkCutoff = cutoff
+	q.lastCutoff = cutoff
+	calls = q.drainSmallTo(calls, func(call *Call) bool { return call.queuedAt <= cutoff || call.IsAbandoned() })
 	q.visitQueues(func(queue *bulkQueue) {
 		for queue.calls.Len() > 0 && max(queue.servedAt, queue.calls.Front().queuedAt) <= cutoff {
 			calls = append(calls, q.popFrom(&queue.calls))
@@ -234,15 +232,21 @@ func (q *sendQueues) drainQueueTo(calls []*Call, queue *deque.Deque[*Call]) []*C
 	return calls
 }
 
-// drainSessionTo is drainTo for the calls of one session.
-func (q *sendQueues) drainSessionTo(calls []*Call, session *Session) []*Call {
+// drainSmallTo is drainTo for the calls in small of which isSelected is true.
+func (q *sendQueues) drainSmallTo(calls []*Call, isSelected func(*Call) bool) []*Call {
 	for range q.small.Len() {
-		if q.small.Front().Session == session {
+		if isSelected(q.small.Front()) {
 			calls = append(calls, q.popFrom(&q.small))
 		} else {
 			q.small.Rotate(1)
 		}
 	}
+	return calls
+}
+
+// drainSessionTo is drainTo for the calls of one session.
+func (q *sendQueues) drainSessionTo(calls []*Call, session *Session) []*Call {
+	calls = q.drainSmallTo(calls, func(call *Call) bool { return call.Session == session })
 	if drained := q.bySession[session]; drained != nil {
 		q.resumeCongested() // That needs the first call of each queue.
 		calls = q.drainQueueTo(calls, &drained.calls)

@@ -120,6 +120,9 @@ func (g *Gateway) closeStream() {
 		}
 		calls = append(calls, call)
 	}
+	if g.stream.confirmed {
+		g.leaderLostAt = cmp.Or(g.stream.silentSince, g.host.Now())
+	}
 	g.stream = stream{}
 	if len(calls) == 0 {
 		return
