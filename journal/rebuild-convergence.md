@@ -62,5 +62,5 @@ The four shared cores limited the ranges, so separate machines would narrow the 
 
 - A source with a slow link, which still keeps up with the log, limits the copy to that link.
 - A source that is lost for good during the copy costs the whole copy.
-- A target that has a store needs space for two, unless it [may delete the first](bugs/f963-rebuild-does-not-check-its-space.md).
+- A target that has a store needs space for two.
 - No run on separate machines had finished with this code when this was written.

@@ -58,6 +58,8 @@ type dataPlane struct {
 	reservedLog             reservedLog
 	isDiskFull              atomic.Bool
 	isShuttingDown          atomic.Bool
+	// lacksRebuildSpace follows engine.Engine.LacksRebuildSpace. The log reads it before engine is set.
+	lacksRebuildSpace atomic.Bool
 	// memoryLevel is an api.MemoryLevel.
 	memoryLevel atomic.Uint32
 }
@@ -69,7 +71,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 		return nil, err
 	}
 	storeOpened := make(chan struct{})
-	if d.log, err = wal.Open(datadir.GetLogPath(n.directory.Path), n.getStartupLogOptions(storeOpened)); err != nil {
+	if d.log, err = wal.Open(datadir.GetLogPath(n.directory.Path), d.getLogOptions(storeOpened)); err != nil {
 		return nil, err
 	}
 	i.closers = append(i.closers, d.log.Close)

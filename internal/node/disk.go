@@ -38,8 +38,11 @@ func (n *node) measureSpace(path string) diskSpace {
 }
 
 // getUsableBytes returns the free space above the level at which a full disk accepts writes again.
-func (s diskSpace) getUsableBytes() int64 {
-	return int64(s.availableBytes - min(s.availableBytes, s.reserveBytes+s.reserveBytes/4))
+func (s diskSpace) getUsableBytes() int64 { return max(s.getSurplusBytes(), 0) }
+
+// getSurplusBytes is getUsableBytes, but negative below that level.
+func (s diskSpace) getSurplusBytes() int64 {
+	return int64(s.availableBytes) - int64(min(s.reserveBytes+s.reserveBytes/4, math.MaxInt64/2))
 }
 
 func (s diskSpace) isFull(wasFull bool) bool {
@@ -66,6 +69,7 @@ func (d *dataPlane) checkFreeSpace() {
 	d.reservedLog.observeSpace(dataSpace, logSpace)
 	usableBytes := min(dataSpace.getUsableBytes(), logSpace.getUsableBytes())
 	d.isDiskFull.Store(isFull)
+	d.lacksRebuildSpace.Store(d.engine.LacksRebuildSpace())
 	if dataSpace.isFull(wasFull) {
 		if count := d.store.ReleaseOutdatedSnapshots(); count > 0 {
 			n.logger.Warn("released snapshots to free disk space", "snapshot_count", count)
@@ -73,7 +77,7 @@ func (d *dataPlane) checkFreeSpace() {
 	}
 	d.engineLoop.Post(func() {
 		d.engine.SetDiskSpace(isFull, usableBytes)
-		d.engine.SetStagingBytes(dataSpace.getUsableBytes())
+		d.engine.SetStagingBytes(dataSpace.getSurplusBytes())
 		d.engine.SetSpareLogBytes(logSpace.getSpareBytes())
 	})
 	if isFull == wasFull {

@@ -25,10 +25,19 @@ func isOnlyDiskFull(closeErr error) bool {
 		errors.Is(closeErr, kvstore.ErrStillOpen)
 }
 
-// getStartupLogOptions lets a store without its ballast file open in the space of the log's spare segment. The log
-// takes that space back once storeOpened is closed.
-func (n *node) getStartupLogOptions(storeOpened <-chan struct{}) wal.Options {
+// getLogOptions makes the log yield space to the store. A store without its ballast file opens in the space of the spare
+// segment, which the log takes back once storeOpened is closed. While a rebuild lacks space, the log keeps no trimmed
+// segment for reuse.
+func (d *dataPlane) getLogOptions(storeOpened <-chan struct{}) wal.Options {
+	n := d.instance.node
 	options := n.getLogOptions()
+	getUsableBytes := options.GetUsableBytes
+	options.GetUsableBytes = func() int64 {
+		if d.lacksRebuildSpace.Load() {
+			return 0
+		}
+		return getUsableBytes()
+	}
 	if !kvstore.HasBallast(n.options.Store.FS, datadir.GetStorePath(n.directory.Path)) {
 		options.AllocateAfter = storeOpened
 	}

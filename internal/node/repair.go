@@ -30,7 +30,7 @@ var (
 
 func needsRepair(err error) bool {
 	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrDiverged) ||
-		errors.Is(err, errDiskRejected) || errors.Is(err, errUnknownOrigin) || errors.Is(err, storage.ErrStoreOutdated)
+		errors.Is(err, errDiskRejected) || errors.Is(err, errUnknownOrigin)
 }
 
 func isDivergence(err error) bool {
@@ -88,9 +88,7 @@ func (n *node) repairFiles(cause error) error {
 	if err == nil && plan.StartsIncarnation {
 		err = rejected.Move(datadir.GetControlPath(root))
 	}
-	if err == nil && errors.Is(cause, storage.ErrStoreOutdated) {
-		err = rejected.Move(kvstore.GetDatabasePath(datadir.GetStorePath(root)))
-	} else if err == nil && findings.IsStoreDamaged {
+	if err == nil && findings.IsStoreDamaged {
 		err = rejected.Move(datadir.GetStorePath(root))
 	}
 	if err == nil && inspection != nil {
@@ -101,11 +99,6 @@ func (n *node) repairFiles(cause error) error {
 	}
 	if errors.Is(cause, control.ErrDemoted) && len(plan.Lineage.Stamps) > 0 && !findings.IsStoreDamaged {
 		n.logger.Info("rejoining as a read replica, with the same log and store")
-		return nil
-	}
-	if errors.Is(cause, storage.ErrStoreOutdated) {
-		n.metrics.countEvent("outdated_store_set_aside")
-		n.logger.Warn("rejoining without the outdated store", "cause", cause, "set_aside", rejected.Path)
 		return nil
 	}
 	n.metrics.countEvent("disk_repaired")
@@ -125,7 +118,7 @@ func (n *node) examineData(cause error, findings *repair.Findings) (*wal.Inspect
 	}
 	// Reading a whole store can take hours, so the error's source decides. The scrubber finds other damage later.
 	findings.IsStoreDamaged = errors.Is(cause, storage.ErrCorrupt) && !errors.Is(cause, storage.ErrLogCorrupt) &&
-		!findings.IsControlDamaged || errors.Is(cause, storage.ErrStoreOutdated)
+		!findings.IsControlDamaged
 	if !findings.IsStoreDamaged {
 		var err error
 		findings.Applied, err = n.readAppliedPosition()

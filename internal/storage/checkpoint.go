@@ -66,8 +66,6 @@ type Installer interface {
 	io.Closer
 	// ListMissing returns the ranges that are not staged, in order. None is empty.
 	ListMissing() []ByteRange
-	// GetReplacedBytes returns the size of the contents that Commit replaces, as of BeginInstall. It does not block.
-	GetReplacedBytes() int64
 	// Commit durably replaces the store's contents with the complete stream, and drops spilled entries.
 	// It is serialized with Apply. A crash leaves the old or the new contents. An error wraps
 	// ErrCorrupt only if the store is no longer usable; any other error leaves the old contents.

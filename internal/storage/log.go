@@ -17,8 +17,6 @@ var (
 	ErrLogCorrupt = fmt.Errorf("%w in the log", ErrCorrupt)
 	// ErrDiverged reports committed entries that are not in the cluster's history.
 	ErrDiverged = errors.New("the node's history has diverged from the cluster's")
-	// ErrStoreOutdated reports a store that other nodes can replace, and whose space the copy of theirs needs.
-	ErrStoreOutdated = errors.New("the outdated store takes the disk space that its replacement needs")
 	// ErrDiskFull reports a change that had no effect for lack of space. It may be retried.
 	ErrDiskFull = errors.New("disk is full")
 	// ErrTrimmed reports a read below the first retained index.

@@ -18,10 +18,8 @@ func TestTargetWaitsUntilTheCheckpointFits(t *testing.T) {
 	result := c.startAttempt(0)
 	c.runFor(30 * time.Second)
 	stagedBytes, totalBytes := c.target.GetProgress()
-	lackingBytes, needsStoreSpace := c.target.GetShortage()
 	require.Zero(t, stagedBytes)
-	require.Equal(t, totalBytes-stagingBytes, lackingBytes)
-	require.False(t, needsStoreSpace, "the target's store is smaller than the shortage")
+	require.Equal(t, totalBytes-stagingBytes, c.target.GetLackingBytes())
 	c.target.SetStagingBytes(totalBytes)
 	c.requireInstalled(result)
 	require.Equal(t, 1, c.source.eventCounts["rebuild_checkpoint_created"])
@@ -45,23 +43,16 @@ func TestShortageDuringACopyKeepsTheStagedFiles(t *testing.T) {
 	require.Equal(t, api.NoNode, c.target.GetStagedSource())
 }
 
-func TestStoreIsNeededOnlyOnceTheShortageHasStoppedFalling(t *testing.T) {
-	c := newClusterWithFiles(t, smallChunks)
-	c.target.applyRows(500)
-	require.NoError(t, c.target.store.Flush())
+// F1301: the target sends no request, so no reply is overdue, and its keep-alives extend the pins.
+func TestTargetThatLacksSpaceNoticesASilentSource(t *testing.T) {
+	c := newTestCluster(t, 1, openMemoryStore, smallChunks)
+	c.addPeers(2)
 	c.target.SetStagingBytes(0)
-	result := c.startAttempt(500)
-	c.runFor(time.Second)
-	_, totalBytes := c.target.GetProgress()
-	for lackingBytes := int64(10); lackingBytes > 0; lackingBytes-- {
-		c.target.SetStagingBytes(totalBytes - lackingBytes)
-		c.runFor(shortageSettleTime / 2)
-		_, needsStoreSpace := c.target.GetShortage()
-		require.False(t, needsStoreSpace)
-	}
-	c.runFor(shortageSettleTime)
-	_, needsStoreSpace := c.target.GetShortage()
-	require.True(t, needsStoreSpace)
-	c.target.Cancel()
-	require.ErrorIs(t, c.waitForOutcome(result), ErrCanceled)
+	result := c.startAttempt(0)
+	c.runFor(3 * time.Second)
+	require.Len(t, c.listHolders(), holderCount)
+	c.source.isIsolated = true
+	c.runFor(2*time.Minute + 10*time.Second)
+	require.Empty(t, c.listHolders())
+	require.ErrorIs(t, c.waitForOutcome(result), ErrSourceSilent)
 }

@@ -30,7 +30,7 @@ type target struct {
 	// installedBytes is the size of the last checkpoint that this process has installed.
 	installedBytes int64
 	keepAliveTime  host.Time
-	// stagingBytes is the free space of the store's disk above the node's reserve.
+	// stagingBytes is the free space of the store's disk above the node's reserve. It is negative below that.
 	stagingBytes int64
 	// stagedSourceDeadline ends Transfer.WaitForStagedSource. It is 0 before that wait begins.
 	stagedSourceDeadline host.Time
@@ -55,9 +55,7 @@ type attempt struct {
 	previousID uint64
 	// releasedOffset is the start of the part of the stream that the source had when it sent manifest.
 	releasedOffset int64
-	// replacedBytes is storage.Installer.GetReplacedBytes.
-	replacedBytes int64
-	shortage      shortage
+	shortage       shortage
 
 	manifest     *storage.Manifest // nil until received.
 	window       *window           // nil until staging is ready for manifest.
@@ -225,7 +223,10 @@ func (t *target) advance() {
 		t.updateShortage(current, now)
 	}
 	isPaused := current.shortage.byteCount > 0
-	if current.manifest != nil && (current.window == nil || !current.window.isWaiting() || isPaused) {
+	if isPaused {
+		// A source that gets no request releases its checkpoint after SessionTimeout, and then answers each keep-alive.
+		current.silentSince = max(current.silentSince, min(now, current.shortage.startedAt+t.options.SessionTimeout))
+	} else if current.manifest != nil && (current.window == nil || !current.window.isWaiting()) {
 		current.silentSince = now
 	}
 	if now-current.silentSince >= t.getSilenceTimeout(current.getStagedBytes()) {
@@ -269,7 +270,7 @@ func (t *target) advanceStaging(current *attempt) {
 		t.runStaging(host.QueueBulk, func() error { return t.staging.open(t.store, manifest) }, func() {
 			current.window = newWindow(&t.options, t.staging.installer.ListMissing(), t.host.Now())
 			current.initialMissingBytes = current.window.missingBytes
-			current.replacedBytes, t.stagedSourceDeadline = t.staging.installer.GetReplacedBytes(), 0
+			t.stagedSourceDeadline = 0
 			if current.getStagedBytes() > 0 {
 				t.host.CountEvent("rebuild_resumed")
 			}

@@ -30,26 +30,10 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 	// A new leader may not have heard yet of a peer that retains more.
 	directive.NeedsCheckpoint = r.lacksSource && !r.awaitsPeer && p.states.GetEpochAge(now) > replicastate.SilenceTimeout
 	directive.AwaitsPeer = r.awaitsPeer && p.state.GetClusterVersion() >= api.ClusterVersion5
-	directive.MayDeleteStore = r.LackingBytes > 0 && p.isStoreRedundant(node)
 	r.isCatchingUp = needsSource
 	r.directedSource = directive.Source
 	r.isRedirected = directive.Source != p.state.Leader
 	r.previousLag = lag
-}
-
-// isStoreRedundant reports whether a majority of the data nodes would be live and have the whole log of node, even after
-// the loss of one more. A node that deletes its store is a new incarnation, which has no vote until it has caught up.
-func (p *Progress) isStoreRedundant(node api.NodeID) bool {
-	holderCount := 0
-	for peer := range (p.states.GetLive().With(p.state.Leader) & p.nodes).Without(node).All() {
-		if p.Durable[peer] > p.replicas[node].Received {
-			holderCount++
-		}
-	}
-	if p.replicas[node].isReadReplica() {
-		holderCount++ // It has no vote to lose.
-	}
-	return holderCount-1 > p.nodes.Count()/2 && len(p.state.Fences) == 0 && !p.state.IsAwaitedByLossCheck(node)
 }
 
 // choosePeer returns the source of a node that is outside the live stream.

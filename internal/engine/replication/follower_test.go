@@ -28,9 +28,9 @@ func TestFollowerAcceptsNoFrameBeforeTheRevocationsOfItsSource(t *testing.T) {
 // idleFetcher is a CheckpointFetcher that must not be started.
 type idleFetcher struct{ CheckpointFetcher }
 
-func (idleFetcher) GetProgress() (stagedBytes, totalBytes int64)         { return 0, 0 }
-func (idleFetcher) GetShortage() (byteCount int64, needsStoreSpace bool) { return 0, false }
-func (idleFetcher) GetStagedSource() api.NodeID                          { return api.NoNode }
+func (idleFetcher) GetProgress() (stagedBytes, totalBytes int64) { return 0, 0 }
+func (idleFetcher) GetLackingBytes() int64                       { return 0 }
+func (idleFetcher) GetStagedSource() api.NodeID                  { return api.NoNode }
 
 type followerFixture struct {
 	logFixture

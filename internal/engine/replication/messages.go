@@ -118,8 +118,6 @@ type Directive struct {
 	NeedsCheckpoint bool
 	// AwaitsPeer says that the replica needs a checkpoint, but waits for its source's copy. It needs api.ClusterVersion5.
 	AwaitsPeer bool
-	// MayDeleteStore says that the replica's files are not needed, even if another data node fails.
-	MayDeleteStore bool
 	// Every write acknowledged before FreshAt, an echoed Confirm.SentAt, is at or below FreshIndex.
 	// FreshAt is 0 if the leader cannot assert that.
 	FreshAt    host.Time
@@ -209,7 +207,7 @@ func (c *Confirm) encode(epoch uint64, session Session) []byte {
 }
 
 func (d *Directive) encode(epoch uint64, session Session) []byte {
-	flags := encodeFlags(d.MayDeleteStore, d.AwaitsPeer, d.ShouldDrain, d.NeedsCheckpoint)
+	flags := encodeFlags(d.AwaitsPeer, d.ShouldDrain, d.NeedsCheckpoint)
 	buffer := encodeMessage(tagDirective, epoch, session, flags, uint64(d.Source), uint64(d.FreshAt), d.FreshIndex, d.RejoinIndex)
 	return appendMemberIndexes(buffer, d.MemberIndexes)
 }
@@ -258,7 +256,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 			Source: readNode(reader), FreshAt: host.Time(reader.Uint()),
 			FreshIndex: reader.Uint(), RejoinIndex: reader.Uint(), MemberIndexes: readMemberIndexes(reader),
 		}
-		decodeFlags(flags, &d.MayDeleteStore, &d.AwaitsPeer, &d.ShouldDrain, &d.NeedsCheckpoint)
+		decodeFlags(flags, &d.AwaitsPeer, &d.ShouldDrain, &d.NeedsCheckpoint)
 		message.Directive = d
 	case tagCommitNotice:
 		message.CommitNotice = &CommitNotice{CommitIndex: reader.Uint(), LastIndex: reader.Uint()}

@@ -41,7 +41,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	}))
 	f.Add(encodeAny(Message{Epoch: 1, Directive: &Directive{Source: 1, FreshAt: time.Hour, FreshIndex: 7}}))
 	f.Add(encodeAny(Message{Epoch: 1, Confirm: &Confirm{StagedSources: 4, Diagnostics: Diagnostics{LackingBytes: 9}}}))
-	f.Add(encodeAny(Message{Epoch: 1, Directive: &Directive{MayDeleteStore: true, MemberIndexes: []MemberIndex{{0, 7}, {3, 0}}}}))
+	f.Add(encodeAny(Message{Epoch: 1, Directive: &Directive{MemberIndexes: []MemberIndex{{0, 7}, {3, 0}}}}))
 	f.Add(encodeAny(Message{Session: Session{Run: 3}, AgeQuery: &AgeQuery{SentAt: time.Hour, Applied: 7}}))
 	f.Add(encodeAny(Message{Session: Session{Run: 3}, AgeReply: &AgeReply{SentAt: time.Hour, Age: unknownAge}}))
 	f.Add(encodeAny(Message{Epoch: 1, CommitNotice: &CommitNotice{CommitIndex: 5, LastIndex: 7}}))

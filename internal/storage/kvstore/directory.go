@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,10 +22,6 @@ const (
 	obsoleteName        = "obsolete"         // A replaced database; deleted by Open.
 	scrubCursorName     = "scrub.cursor"     // The name of the last file that a scrub verified.
 )
-
-// GetDatabasePath returns the part of a store's directory that a checkpoint replaces. Without it, the store is empty, and
-// keeps its staged files.
-func GetDatabasePath(directory string) string { return filepath.Join(directory, dataName) }
 
 // rootDirectory is the directory that a store owns.
 type rootDirectory struct {

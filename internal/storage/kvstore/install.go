@@ -27,11 +27,10 @@ type installer struct {
 	store    *Store
 	manifest storage.Manifest
 	// missing holds the incomplete files in order. partial, if not nil, holds fileOffset bytes of the first.
-	missing       []missingFile
-	partial       vfs.File
-	fileOffset    int64
-	buffer        []byte
-	replacedBytes int64
+	missing    []missingFile
+	partial    vfs.File
+	fileOffset int64
+	buffer     []byte
 }
 
 type missingFile struct {
@@ -68,7 +67,7 @@ func (s *Store) BeginInstall(manifest storage.Manifest) (storage.Installer, erro
 	if err != nil {
 		return nil, fmt.Errorf("prepare staging directory: %w", markDiskFull(err))
 	}
-	result := &installer{store: s, manifest: manifest, replacedBytes: s.root.sumFileBytes(dataName)}
+	result := &installer{store: s, manifest: manifest}
 	var offset int64
 	for _, file := range manifest.Files {
 		if info, err := s.root.fs.Stat(s.root.getPath(stagingName, file.Name)); err != nil || info.Size() != file.Size {
@@ -86,8 +85,6 @@ func markDiskFull(err error) error {
 	}
 	return err
 }
-
-func (i *installer) GetReplacedBytes() int64 { return i.replacedBytes }
 
 func (i *installer) ListMissing() (ranges []storage.ByteRange) {
 	stagedBytes := i.fileOffset

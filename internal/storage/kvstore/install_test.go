@@ -67,7 +67,7 @@ func TestStagedFileIsKeptOnlyIfItIsEqual(t *testing.T) {
 	}
 }
 
-func TestStagedFilesOutliveARestartAndTheDatabase(t *testing.T) {
+func TestStagedFilesOutliveARestart(t *testing.T) {
 	manifest := storage.Manifest{
 		ID: 1, Source: 3, Applied: api.Position{Epoch: 1, Index: 100},
 		Files: []storage.CheckpointFile{{Name: "a", Size: 5}, {Name: "b", Size: 7}},
@@ -76,9 +76,7 @@ func TestStagedFilesOutliveARestartAndTheDatabase(t *testing.T) {
 	require.NoError(t, applyRows(target.Store, oldRowCount, testValueBytes))
 	require.NoError(t, stageCheckpoint(t, target.Store, manifest, make([]byte, 8)).Close())
 	require.NoError(t, target.Close())
-	require.NoError(t, target.fs.RemoveAll(GetDatabasePath(target.root.path)))
 	target.openStore()
-	require.Zero(t, target.GetApplied())
 	source, byteCount := target.GetStaged()
 	require.Equal(t, manifest.Source, source)
 	require.EqualValues(t, 5, byteCount)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/storage"
 )
 
 const (
@@ -34,14 +32,7 @@ var _ host.Host = (*machineHost)(nil)
 func (h *machineHost) Now() host.Time       { return h.node.clock.read(h.simulation.now) }
 func (h *machineHost) WallTime() time.Time  { return h.node.clock.readWall(h.simulation.now) }
 func (h *machineHost) Logger() *slog.Logger { return h.node.logger }
-
-func (h *machineHost) Fail(err error) {
-	if errors.Is(err, storage.ErrStoreOutdated) {
-		h.node.deleteOutdatedStore()
-	} else {
-		h.node.handleFatalError(err)
-	}
-}
+func (h *machineHost) Fail(err error)       { h.node.handleFatalError(err) }
 
 func (h *machineHost) GetNetworkBacklog(to api.NodeID, channel host.Channel) int {
 	receiver := h.peers[to]

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -65,14 +64,6 @@ func (n *node) repairDisk(damage fileDamage) {
 	default:
 		s.countEvent("part_of_log_inherited")
 	}
-}
-
-// deleteOutdatedStore restarts the node without its store, as the server does.
-func (n *node) deleteOutdatedStore() {
-	n.simulation.countEvent("outdated_store_deleted")
-	n.kill()
-	n.damageStore()
-	n.simulation.schedule(10*time.Millisecond, n.start)
 }
 
 func (n *node) repairRejectedDisk(reason error) {
