@@ -8,8 +8,8 @@
 
 **Cause.** The free space above the reserve was clamped at 0.
 
-**Fix.** It is now negative below the reserve, so adding the stated amount resumes the copy. The deletion is [gone too](f1300-rebuild-deletes-confirmed-writes.md).
+**Fix.** It is now negative below the reserve, so adding the stated amount resumes the copy. `status` gives that amount instead of "its disk is full". The deletion is [gone too](f1300-rebuild-deletes-confirmed-writes.md).
 
 **Cost.** None.
 
-**Test.** `TestSurplusIsNegativeBelowTheReserve`.
+**Tests.** `TestSurplusIsNegativeBelowTheReserve`, and `TestStatusOfAReplicaBelowItsReserveStatesTheShortage` in the simulator.

@@ -177,7 +177,7 @@ func (p *Progress) ExplainLag(now host.Time, node api.NodeID) string {
 	lag, _ := p.measureLag(now, node)
 	isReachable := p.states.IsReachable(now, node)
 	switch {
-	case isReachable && r.IsDiskFull:
+	case isReachable && r.IsDiskFull && r.LackingBytes == 0:
 		return "its disk is full"
 	case isReachable && r.Rebuilding:
 		return p.explainCopy(now, r)

@@ -35,3 +35,18 @@ func TestReplicaKeepsItsOutdatedStoreUntilTheCopyFits(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusOfAReplicaBelowItsReserveStatesTheShortage(t *testing.T) {
+	s := newCatchUpScenario(t, threeNodes, "a3", 100)
+	s.runFor(4 * time.Second)
+	s.setStagingBytes(-5e6)
+	s.startBacklog(13*time.Second, 10)
+	s.requireCondition(func() bool { return s.eventCounts["rebuild_lacks_space"] > 0 })
+	p := s.replica.process
+	p.engineHost.Post(func() { p.engine.SetDiskSpace(true, 0) })
+	s.runFor(time.Second)
+	require.Regexp(t, `it waits for 5\.\d MB more of free disk space$`, s.getReplicaStatus().Detail)
+	p.engineHost.Post(func() { p.engine.SetDiskSpace(false, math.MaxInt64) })
+	s.setStagingBytes(math.MaxInt64)
+	require.Less(t, s.measureCatchUp(10*time.Second), 10*time.Second)
+}
