@@ -12,4 +12,4 @@ One record from the fork on would have listed merged writes as lost.
 
 **Cost.** Such entries can also have left the leader just before a plain crash. The record is then `possible`, although nothing is lost.
 
-**Test.** `TestLiftNamesTheDroppedWritesOfASoleHolder`.
+**Test.** `TestLiftNamesTheDroppedWritesOfASoleHolder`, and in the simulator that of [F1310](f1310-oracle-takes-a-dropped-write-for-an-unread-one.md).

@@ -241,6 +241,7 @@ var mutations = []mutation{
 	disableCondition("loss_awaits_failed_holder", "engine/merge/holders.go", "m.findEarlierOffer(node, fence) > survivingIndex"),
 	{"loss_awaits_answering_node", "engine/merge/holders.go", "if m.AnsweringNodes.Contains(node) ||", "if"},
 	disableCondition("receipt_refutes_rollback", "engine/merge/lift.go", "r.receipts.lastIndex > r.job.getLossIndex()"),
+	disableCondition("loss_begins_at_dropped_write", "engine/merge/dropped.go", "offset < len(j.dropped)"),
 	disableCondition("restarted_holders_fence", "metadata/coverage.go", "g.mayRestOnRollback(coverage)"),
 	disableCondition("restarted_group_replaces_decision", "engine/merge/undecided.go",
 		"grant.Rule.IsMetBy(holders | grant.Eligible&restarted)"),

@@ -102,3 +102,47 @@ func TestLossRecordNamesUnfencedTablesAfterAThirdNodeWasAdded(t *testing.T) {
 	s.requireLossBefore(position, false)
 	require.Contains(t, s.state.Losses[0].Tables, s.state.FindTable("bookings").ID)
 }
+
+// F1040, F1310: a1 has not caught up, so b1 is elected again although only a1 has the writes that b1 has rolled back. The
+// merge copies the one under the table grant. The record begins at the other, which is below the end of a1's offer.
+func TestLossRecordBeginsAtAnOfferedWriteToAnUnfencedTable(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	replica, leader := s.findNode("a1"), s.findNode("b1")
+	s.dropMessages(matchPayload(host.ChannelControl, "MarkCaughtUp"))
+	s.killNodes("a1")
+	replica.wipeDisk()
+	s.startNodes("a1")
+	require.Equal(t, "b1", s.waitForLeader(2))
+	s.requireCondition(func() bool { return !replica.getMember().Learner })
+	s.runFor(200 * time.Millisecond)
+	leader.setStalled(true, host.QueueLog)
+	first := s.startCall("a1", newIDWrite("alice", "first", "async", newPut("events", "k", "1")))
+	s.runFor(20 * time.Millisecond)
+	leader.setStalled(false, host.QueueLog)
+	s.requireSuccess(first)
+	s.runFor(5 * time.Millisecond)
+	leader.setStalled(true, host.QueueControl, host.QueueLog, host.QueueApply)
+	s.runFor(5 * time.Millisecond)
+	image := s.takeImage(leader)
+	s.startCall("a1", newIDWrite("alice", "merged", "async", newPut("events", "merged", "2")))
+	s.runFor(5 * time.Millisecond)
+	write := s.startCall("a1", newIDWrite("alice", "lost", "async", newPut("bookings", "other", "3")))
+	s.runFor(5 * time.Millisecond)
+	s.confineLog("b1") // a1 has stored both writes, and does not learn that they commit.
+	leader.setStalled(false, host.QueueLog)
+	position := s.requireSuccess(write).Receipt.Position
+	require.True(t, replica.disk.holdsWrite(position))
+	s.killNodes("b1")
+	leader.rollBackDisk(image)
+	leader.setStalled(false, host.QueueControl, host.QueueApply)
+	s.network.removeAllFaults()
+	s.startNodes("b1")
+	require.Equal(t, "b1", s.waitForElection(3))
+	require.NotNil(t, s.state.FindFence(2))
+
+	s.requireLift()
+	s.requireLossBefore(position, false)
+	s.requireValue("events", "merged", "2")
+	s.requireValue("bookings", "other", "")
+	require.True(t, replica.disk.holdsWrite(position))
+}

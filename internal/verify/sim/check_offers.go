@@ -20,23 +20,83 @@ type offerLog struct {
 	orphans [api.MaxMembers]map[uint64][]logentry.Frame
 	// rejected holds each reporter's set-aside files at that time.
 	rejected [api.MaxMembers][]rejectedFiles
+	// fetched holds each orphaned frame that has reached the process, under every position in it.
+	fetched map[api.Position]*logentry.Frame
 	// lifts holds each encoded command with a LiftFence that the process has proposed.
 	lifts map[string]bool
 }
 
 func (p *process) observeOffer(sender *node, payload []byte) {
 	message, err := merge.DecodeMessage(payload)
-	if err != nil || message.Kind != merge.KindReport || p.engine.GetLeaderStatus() == nil {
+	if err != nil || p.engine.GetLeaderStatus() == nil {
 		return
 	}
 	state := p.engineView.State
 	member := state.GetMember(sender.slot)
-	if member != nil && member.Incarnation == message.Incarnation && message.Epoch == state.Epoch {
+	if member == nil || member.Incarnation != message.Incarnation || message.Epoch != state.Epoch {
+		return
+	}
+	if message.Kind == merge.KindFrames {
+		p.offers.addFetched(message.Start.Epoch, message.Frames)
+	}
+	if message.Kind == merge.KindReport {
 		p.offers.reports[sender.slot] = message
 		p.offers.reportedAt[sender.slot] = p.engineHost.Now()
 		p.offers.rejected[sender.slot] = sender.disk.rejected
 		p.offers.orphans[sender.slot] = maps.Clone(sender.disk.log.orphans)
 	}
+}
+
+func (o *offerLog) addFetched(epoch uint64, frames []logentry.Frame) {
+	if o.fetched == nil {
+		o.fetched = map[api.Position]*logentry.Frame{}
+	}
+	for i := range frames {
+		for index := frames[i].FirstIndex; index <= frames[i].LastIndex; index++ {
+			o.fetched[api.Position{Epoch: epoch, Index: index}] = &frames[i]
+		}
+	}
+}
+
+// findExaminedIndex returns the last orphan that lift accounts for. That is lift.SurvivingIndex, unless a
+// metadata.LogCheck makes the loss record begin at a dropped write. The result then includes the consecutive orphans from
+// that write on which the process has fetched, up to the first that the merge had to copy.
+func (p *process) findExaminedIndex(fence *metadata.Fence, lift *metadata.LiftFence) uint64 {
+	if fence.LogCheck == nil || len(fence.LogCheck.Tables) == 0 {
+		return lift.SurvivingIndex
+	}
+	isAborted, isDecided := map[uint64]bool{}, map[uint64]bool{}
+	lastIndex := lift.SurvivingIndex
+	for {
+		frame := p.offers.fetched[api.Position{Epoch: fence.Epoch, Index: lastIndex + 1}]
+		if frame == nil {
+			break
+		}
+		for _, index := range frame.ListSkipped() {
+			isAborted[index] = true
+		}
+		for _, index := range frame.Decided {
+			isDecided[index] = true
+		}
+		lastIndex = frame.LastIndex
+	}
+	getWrite := func(index uint64) *loggedWrite {
+		return p.simulation.oracle.writes[api.Position{Epoch: fence.Epoch, Index: index}]
+	}
+	isMissing := func(index uint64) bool { return getWrite(index) != nil && !getWrite(index).isEffective() }
+	if firstIndex := lift.SurvivingIndex + 1; !isMissing(firstIndex) || isAborted[firstIndex] {
+		return lift.SurvivingIndex
+	}
+	for index := lift.SurvivingIndex + 1; index <= lastIndex; index++ {
+		write := getWrite(index)
+		if write == nil || isAborted[index] || !merge.HasGrantFor(fence.Grants, write.entry) {
+			continue
+		}
+		if (isDecided[index] || !write.entry.NeedsDecision) && !slices.ContainsFunc(write.entry.Dependencies, isMissing) {
+			return index - 1
+		}
+	}
+	return lastIndex
 }
 
 // hasGapAt reports whether node's orphan log continues beyond position without including it.
@@ -71,9 +131,10 @@ func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 		p.offers.lifts = map[string]bool{}
 	}
 	p.offers.lifts[encoded] = true
-	firstLost := api.Position{Epoch: lift.FenceEpoch, Index: lift.SurvivingIndex + 1}
 	view := &p.engineView
 	fence := view.State.FindFence(lift.FenceEpoch)
+	examinedIndex := p.findExaminedIndex(fence, lift)
+	firstLost := api.Position{Epoch: lift.FenceEpoch, Index: examinedIndex + 1}
 	for _, member := range view.State.Members {
 		report := &p.offers.reports[member.ID]
 		isRunning := view.AnsweringNodes.Contains(member.ID) && !fence.IsExpired
@@ -96,9 +157,9 @@ func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 		default:
 			offeredIndex = fence.Offers[member.ID]
 		}
-		if offeredIndex > lift.SurvivingIndex && (isRunning || !fence.IsExpired) {
+		if offeredIndex > examinedIndex && (isRunning || !fence.IsExpired) {
 			p.simulation.fail(CheckerDurability, "%s gives up the writes above %d, but %s has offered up to %d",
-				p.node, lift.SurvivingIndex, member.Name, offeredIndex)
+				p.node, examinedIndex, member.Name, offeredIndex)
 		}
 	}
 }
