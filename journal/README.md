@@ -51,6 +51,7 @@ Each `bugs/fN-*.md` records one bug: who found it, its cause, its fix or why it 
 | [Request identity](request-identity.md) | User, ID and fingerprint; conflicts and cancellations as log entries |
 | [Final errors](final-errors.md) | Why `REFUSED` and `ABORTED` cancel their ID, who cancels, and when nothing is logged |
 | [A stalled leader](stalled-leader.md) | Replacing a leader that holds its lease but cannot commit |
+| [A failing leader](failing-leader.md) | One symptom for a leader's health, and the evidence that another node would do better |
 | [Exact loss records](exact-loss-records.md) | The runs of a loss come from the store, in pages |
 | [Cluster version 5](cluster-version-5.md) | What the end of version 3 removed, and how old directories open |
 | [Request age](request-age.md) | Bounding an attempt's age by the log, since a node's clocks can stop |

@@ -70,7 +70,15 @@ An earlier version, in which the leader's own log had to lag by 500 ms before it
 | 0.3 cores each, 9,000 writes/s | 4 | 0 |
 | Links of 1.5 MB/s, 5,000 writes/s | 0 | 0 |
 
-A slow link, a delayed link, a slow disk and repeated pauses of one replica each caused no change of leader at 90,000 writes/s. Separate machines were not part of these runs.
+A slow link, a delayed link, a slow disk and repeated pauses of one replica each caused no change of leader at 90,000 writes/s.
+
+On separate machines, at 1c204a64 with `memory=1500MiB` and 300,000 rows, each fault ran once, for 13 s. The figures of 0.5.0 are from another set of machines, with 4 to 8 million rows.
+
+| Fault of the leader | 0.5.0: successor after; refused | Now |
+|---|---|---|
+| Disk of 30 MiB/s | 8 s; 418,000 | 1.4 s; none |
+| Link of 350 Mbit/s | 6 s; 111,000 | 2.5 s; 9,431 |
+| Twelve busy processes on its eight cores | 3 s; 43,000 | No handover; none. The worst second's p99 was 203 ms, and 91% of the run's receipts were strict |
 
 ## Costs and limits
 

@@ -53,3 +53,8 @@ A leader that answers probes ends the outage even if it does not serve yet. The 
 
 Its admission now classifies connections, measures their wait to be read, and observes their closes, for the clients of `cases_client_timeout_test.go`. The random workload does not use those: it has too few requests for a mass abandonment.
 Their first run found [F1251](bugs/f1251-window-grows-behind-a-slow-link.md). Handlers still take no time, so a limited link stands for the capacity.
+
+## On separate machines
+
+At 1c204a64, all ten members lost power for 18 s at 90,000 writes/s, with 300,000 rows and `memory=1500MiB`. The leader accepted writes 0.7 s after the nodes' start.
+No write that was due from 0.7 s before that on failed, and the median was back to 11 ms within 1.3 s. That is one run, with less data than the one that had shown 39 s of failures.

@@ -395,7 +395,7 @@ var mutations = []mutation{
 	{"unreachable_replica_is_fed_directly", "engine/replication/reachability.go", "f.bypassRelays(now, node)\n", "\n"},
 	forceCondition("distant_group_is_own_zone", "engine/replication/links.go", "lowest-commonDelay-localBase <= maxNearDelay"),
 	{"one_slow_link_is_no_congestion", "engine/replication/links.go", "[(nodes.Count()-1)/2]", "[nodes.Count()-1]"},
-	{"processor_shortage_is_no_congestion", "engine/replication/policy.go", "min(queueDelay, f.measureNetworkDelay())", "max(queueDelay)"},
+	{"processor_shortage_is_no_congestion", "engine/replication/policy.go", "min(queueDelay, findSlowestDelay(f.subscribed&f.links.nodes, f.measureNetworkDelay))", "max(queueDelay)"},
 	{"backlog_has_small_chunks", "engine/replication/fanout.go", "relayedChunkDivisor = 128", "relayedChunkDivisor = 1"},
 	{"backlog_uses_every_relay", "engine/replication/relaychoice.go", "lags[0] + f.estimateQueueDelay(nodes)", "lags[0]"},
 	disableCondition("backlog_stays_off_the_leader", "engine/replication/catchup.go", "directive.Source != p.state.Leader"),
