@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/index"
@@ -31,6 +32,7 @@ const (
 
 // indexKeys holds the keys of pendingWrite.listIndexWrites by index.
 type indexKeys struct {
+	// byTable has only the indexes with a key.
 	byTable map[api.TableID]*keysOfIndex
 	// queuing lists those whose queue is not empty.
 	queuing []*keysOfIndex
@@ -57,6 +59,12 @@ type keysOfIndex struct {
 	// visitBudget is how many more keys the queries may visit before the unsorted ones are sorted.
 	visitBudget int
 }
+
+// keysOfIndexPool reuses the memory of indexes without a key. Their numbers continue, so that their chains need no reset.
+var keysOfIndexPool = sync.Pool{New: func() any {
+	// The number 0 ends a chain.
+	return &keysOfIndex{sorted: newSortedKeys(), baseNumber: 1, firstNumber: 1, unsortedNumber: 1}
+}}
 
 // queuedKey belongs to the entry at logIndex.
 type queuedKey struct {
@@ -110,8 +118,8 @@ func (k *indexKeys) getQueuingIndex(table api.TableID) *keysOfIndex {
 	}
 	keys := k.byTable[table]
 	if keys == nil {
-		// The number 0 ends a chain.
-		keys = &keysOfIndex{table: table, sorted: newSortedKeys(), baseNumber: 1, firstNumber: 1, unsortedNumber: 1}
+		keys = keysOfIndexPool.Get().(*keysOfIndex)
+		keys.table, keys.visitBudget = table, 0
 		k.byTable[table] = keys
 	}
 	if len(keys.queue) == 0 {
@@ -124,8 +132,18 @@ func (k *indexKeys) getQueuingIndex(table api.TableID) *keysOfIndex {
 func (k *indexKeys) evict(lastIndex uint64) {
 	k.queuing = slices.DeleteFunc(k.queuing, func(keys *keysOfIndex) bool {
 		keys.evict(lastIndex)
-		return len(keys.queue) == 0
+		isQueueEmpty := len(keys.queue) == 0
+		k.removeIfEmpty(keys)
+		return isQueueEmpty
 	})
+}
+
+// removeIfEmpty may give keys to another goroutine.
+func (k *indexKeys) removeIfEmpty(keys *keysOfIndex) {
+	if len(keys.queue) == 0 && keys.sorted.tree.Len() == 0 {
+		delete(k.byTable, keys.table)
+		keysOfIndexPool.Put(keys)
+	}
 }
 
 // retainWrite keeps the keys of pending beyond their eviction, until releaseWrite.
@@ -137,7 +155,9 @@ func (k *indexKeys) retainWrite(pending *pendingWrite) {
 
 func (k *indexKeys) releaseWrite(pending *pendingWrite) {
 	for _, writes := range splitByTable(pending.listIndexWrites()) {
-		k.byTable[writes[0].Table].sorted.removeWrites(writes)
+		keys := k.byTable[writes[0].Table]
+		keys.sorted.removeWrites(writes)
+		k.removeIfEmpty(keys)
 	}
 }
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -66,6 +67,28 @@ func TestIndexKeysMatchTheWritesThatRemain(t *testing.T) {
 			}
 		}
 	}
+}
+
+// No budget counts the memory of an index without a key, and a dropped index never gets another.
+func TestIndexKeysKeepNoIndexWithoutKeys(t *testing.T) {
+	tested := new(newIndexKeys())
+	addWrite := func(logIndex uint64, table api.TableID) *pendingWrite {
+		pending := newPendingWrite(0)
+		pending.Index, pending.hashes = logIndex, make([]uint64, 2)
+		pending.entry.Writes = []logentry.Write{{Table: 1}, {Table: table, IsIndexEntry: true, Key: []byte("\x40a\x00")}}
+		tested.addWrite(pending)
+		return pending
+	}
+	addWrite(1, 2)
+	retained := addWrite(2, 3)
+	addWrite(3, 4)
+	tested.retainWrite(retained)
+	tested.evict(2)
+	require.ElementsMatch(t, []api.TableID{3, 4}, slices.Collect(maps.Keys(tested.byTable)))
+	tested.releaseWrite(retained)
+	tested.evict(3)
+	require.Empty(t, tested.byTable)
+	require.Empty(t, tested.queuing)
 }
 
 func checkIndexKeys(t *testing.T, tested *indexKeys, remaining []*pendingWrite, selector keySelector) {
