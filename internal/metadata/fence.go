@@ -49,6 +49,9 @@ type Fence struct {
 	HasPendingLoss bool `json:",omitempty"`
 	// LogCheck is nil in a fence from before api.ClusterVersion6.
 	LogCheck *LogCheck `json:",omitempty"`
+	// Topologies holds each set of data nodes under which the orphans may have been admitted. It is empty in a fence from
+	// before api.ClusterVersion6.
+	Topologies []api.NodeSet `json:",omitempty"`
 }
 
 // Predecessor is a replaced incarnation that has counted toward rules.
@@ -281,7 +284,7 @@ func (s *State) updateFences(coverage Coverage) {
 			continue
 		}
 		if s.FindFence(grant.Epoch) == nil {
-			s.Fences = append(s.Fences, Fence{Epoch: grant.Epoch, LogCheck: s.newLogCheck()})
+			s.Fences = append(s.Fences, Fence{Epoch: grant.Epoch, LogCheck: s.newLogCheck(), Topologies: s.listTopologies()})
 		}
 		fence := s.FindFence(grant.Epoch)
 		for node := range (grant.Eligible &^ s.GetCaughtUpReplicas()).All() {
@@ -300,6 +303,20 @@ func (s *State) updateFences(coverage Coverage) {
 		}
 	}
 	s.Fences = kept
+}
+
+// listTopologies returns the Topologies of a new fence. A base grant stays open until the entries that were admitted under
+// it are safe.
+func (s *State) listTopologies() []api.NodeSet {
+	if s.GetClusterVersion() < api.ClusterVersion6 {
+		return nil
+	}
+	topologies := []api.NodeSet{s.GetTopology().GetNodes()}
+	for _, rule := range s.ListOutdatedBaseRules() {
+		topologies = append(topologies, rule.GetNodes())
+	}
+	slices.Sort(topologies)
+	return slices.Compact(topologies)
 }
 
 func (g *Grant) equals(other Grant) bool {

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -38,6 +39,11 @@ func (s *selector) findCopyTargets(index uint64, write *logentry.Entry) {
 // listPendingTargets returns the job's copyTargets that are still needed, and lack some of its orphans.
 func (m *Merger) listPendingTargets(j *job) api.NodeSet {
 	holders := findHolders(j.lastIndex, m.listLogs(j.fence))
+	if j.unmetRules != nil {
+		// The later orphans may be unable to meet a rule that the one at unmetIndex can.
+		return cmp.Or(findFormerTargets(j.unmetRules, holders, j.formerNodes),
+			findFormerTargets(j.unmetRules, findHolders(j.unmetIndex, m.listLogs(j.fence)), j.formerNodes))
+	}
 	if j.copyRule.IsMetBy(holders) {
 		return 0
 	}
@@ -67,7 +73,7 @@ func (m *Merger) advanceCopy(now host.Time, fence *metadata.Fence, r *resolution
 		}
 	case now >= j.copyRetryAt:
 		j.copyReceivers, j.holder, j.nextIndex, j.copyRetryAt = 0, api.NoNode, j.lastIndex+1, now+copyRetryInterval
-		for node := range pending.All() {
+		for node := range (pending & m.listReporters(fence)).All() {
 			if j.copiesInFlight[node] != 0 {
 				m.sendCopyProbe(j, node)
 			} else if m.isResponsive(now, node) {

@@ -41,6 +41,14 @@ type selector struct {
 	// with which an undecided orphan will meet copyRule. Nothing more is selected once it is set.
 	restarted, copyTargets api.NodeSet
 	copyRule               *scope.Rule
+	// topologyChange is nil unless a copy can be safe without half of the data nodes of the fence's epoch. formerNodes is
+	// the result of listFormerNodes. unmetRules replaces copyRule for the orphan at unmetIndex.
+	topologyChange *topologyChange
+	formerNodes    api.NodeSet
+	unmetRules     []scope.Rule
+	unmetIndex     uint64
+	// lastMerged is the last orphan that any job has merged, once job.hasLastMerged.
+	lastMerged uint64
 	// torn holds the grants under which several torn appends may have held a decision. The logs that meet such a grant's
 	// rule replace it.
 	torn []metadata.Grant
@@ -182,8 +190,16 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 			return nil
 		}
 	}
+	var unmetRules []scope.Rule
+	if kind == logentry.KindMerged {
+		unmetRules = s.listUnmetRules(index, write)
+	}
+	if targets := findFormerTargets(unmetRules, findHolders(index, s.logs), s.formerNodes); targets != 0 {
+		s.copyTargets, s.unmetRules, s.unmetIndex = targets, unmetRules, index
+		return nil
+	}
 	s.merged = append(s.merged, index)
-	if s.isUndecided(index, write) {
+	if s.isUndecided(index, write) || unmetRules != nil {
 		s.mergedUndecided = append(s.mergedUndecided, index)
 	}
 	return new(logentry.NewCopy(kind, write, api.Position{Epoch: s.fence.Epoch, Index: index}))
