@@ -16,10 +16,8 @@ import (
 const (
 	// probeInterval is how often an idle leader appends an entry, which keeps the monitor's figures current.
 	probeInterval = 100 * time.Millisecond
-	// Up to these sizes, encoding or compressing a frame costs less than the further pass that follows a worker.
-	maxInlineEncodeBytes, maxInlineCompressBytes = 16 << 10, 4 << 10
-	// The encoding of a frame above maxOutputFrameBytes would delay the messages and replies behind it.
-	maxOutputFrameBytes = 96 << 10
+	// Up to these sizes, encoding or compressing a frame costs less than handing it to a worker.
+	maxInlineEncodeBytes, maxInlineCompressBytes = 96 << 10, 4 << 10
 	// maxListedIndexCount ends a frame by the lists in its header, which must leave room for the largest entry.
 	maxListedIndexCount = 8192
 )
@@ -191,13 +189,10 @@ func (b *batcher) cutFrame(now host.Time) {
 			b.log.Append(*b.encoding.PopFront())
 		}
 	}
-	switch {
-	case size > maxOutputFrameBytes || (size > maxInlineCompressBytes && compression != logentry.CompressionNone):
+	if size > maxInlineEncodeBytes || (size > maxInlineCompressBytes && compression != logentry.CompressionNone) {
 		b.host.Run(host.QueueFrame, encode, appendEncoded)
-	case size > maxInlineEncodeBytes:
-		b.host.Run(host.QueueOutput, encode, appendEncoded)
-	default:
-		encode()
-		appendEncoded()
+		return
 	}
+	encode()
+	appendEncoded()
 }

@@ -77,7 +77,6 @@ const (
 	QueueRead                 // Parallel: short reads on the commit path.
 	QueueBulk                 // Parallel: catch-up reads, checkpoints and scans.
 	QueueFrame                // Serial: the encoding of large frames, which no read may delay.
-	QueueOutput               // Serial: computations of under a millisecond. The machine's later messages may wait for them.
 	QueueCount
 )
 

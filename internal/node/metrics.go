@@ -37,7 +37,7 @@ func newMetrics(n *node) *metrics {
 		Name: "quorate_work_seconds", Help: "Duration of blocking work. The log queue measures appends with their sync.",
 		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16),
 	}, []string{"queue"})
-	for queue, name := range [host.QueueCount]string{"control", "log", "apply", "read", "bulk", "frame", "output"} {
+	for queue, name := range [host.QueueCount]string{"control", "log", "apply", "read", "bulk", "frame"} {
 		m.workSeconds[queue] = work.WithLabelValues(name)
 	}
 	m.registry.MustRegister(m.events, work, stateCollector{n}, collectors.NewGoCollector(),

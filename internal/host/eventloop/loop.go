@@ -48,9 +48,8 @@ type event struct {
 // Loop drives one host.Machine: it handles every queued event, then calls Advance.
 type Loop struct {
 	config Config
-	// pools lacks host.QueueOutput, whose work output runs.
-	pools [host.QueueOutput]workerPool
-	alarm *alarm.Alarm
+	pools  [host.QueueCount]workerPool
+	alarm  *alarm.Alarm
 	// wakeup passes the ownership to the loop's own goroutine.
 	wakeup     chan struct{}
 	goroutines sync.WaitGroup
@@ -85,7 +84,7 @@ func New(config Config) (*Loop, error) {
 	l.output.wakeup, l.output.stopped = make(chan struct{}, 1), make(chan struct{})
 	l.drained.L = &l.mutex
 	l.output.loop = l
-	for queue := range host.QueueOutput {
+	for queue := range host.QueueCount {
 		l.pools[queue].limit = workerLimits[queue]
 		l.pools[queue].wakeLoop, l.pools[queue].runLoop = l.wakeForPending, l.RunPending
 		l.pools[queue].runTask = func(t task) {

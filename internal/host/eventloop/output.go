@@ -8,20 +8,19 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// A pass only lists its output: the messages to send, the workers to wake, and the short work that encodes frames and
-// replies. The output stage runs that list after the pass, outside the loop. An owner that has released the loop runs it
-// itself, without a wakeup and with a warm cache. One that continues with another pass leaves it to the stage's own
-// goroutine, so a busy loop and its output form a pipeline. See journal/output-stage.md.
+// A pass only lists its output: the messages to send, the workers to wake, and the short work that encodes stripes and
+// replies. The output stage runs that list after the pass. An owner that has released the loop runs it itself, without a
+// wakeup and with a warm cache. One that continues after a long pass leaves it to the stage's own goroutine, so a loop that
+// is short of time and its output form a pipeline. See journal/output-stage.md.
 
 // maxDirectSends is the number of messages of one list that the stage writes itself. Further messages are written in
 // parallel by the transport's goroutines.
 const maxDirectSends = 8
 
-// output is a worker's wakeup if pool is set, work of host.RunOutput or host.QueueOutput if that is set, or else a message.
+// output is a worker's wakeup if pool is set, work of host.RunOutput if compute is set, or else a message.
 type output struct {
 	pool    *workerPool
 	compute func(host.SendFunc)
-	task    task
 	to      api.NodeID
 	channel host.Channel
 	parts   [][]byte
@@ -56,9 +55,7 @@ func (l *Loop) QueueOutput(work func(host.SendFunc)) {
 
 // Run implements host.Host.
 func (l *Loop) Run(queue host.Queue, work, done func()) {
-	if queue == host.QueueOutput {
-		l.owner.outputs = append(l.owner.outputs, output{task: task{work, done}})
-	} else if pool := &l.pools[queue]; pool.addTask(task{work, done}) {
+	if pool := &l.pools[queue]; pool.addTask(task{work, done}) {
 		l.owner.outputs = append(l.owner.outputs, output{pool: pool})
 	}
 }
@@ -108,17 +105,15 @@ func (s *outputStage) startOwnGoroutine() {
 	}
 }
 
-// runPending runs the outputs that have arrived so far, unless another goroutine is the runner. It reports whether it
-// has queued a completion, for which the caller must start a pass.
-func (s *outputStage) runPending() (hasCompletion bool) {
+// runPending runs the outputs that have arrived so far, unless another goroutine is the runner.
+func (s *outputStage) runPending() {
 	if !s.acquireForPending() {
-		return false
+		return
 	}
-	hasCompletion = s.runList()
+	s.runList()
 	if !s.releaseIfIdle() {
 		s.wakeup <- struct{}{}
 	}
-	return hasCompletion
 }
 
 func (s *outputStage) runOwnGoroutine() {
@@ -129,14 +124,12 @@ func (s *outputStage) runOwnGoroutine() {
 		case <-s.wakeup:
 		}
 		for isIdle := false; !isIdle; isIdle = s.releaseIfIdle() {
-			if s.runList() {
-				s.loop.wakeForPending()
-			}
+			s.runList()
 		}
 	}
 }
 
-func (s *outputStage) runList() (hasCompletion bool) {
+func (s *outputStage) runList() {
 	s.mutex.Lock()
 	s.running, s.pending = s.pending, s.running[:0]
 	s.mutex.Unlock()
@@ -147,18 +140,11 @@ func (s *outputStage) runList() (hasCompletion bool) {
 			o.pool.activateWorker()
 		case o.compute != nil:
 			o.compute(s.send)
-		case o.task.work != nil:
-			s.loop.config.RunWork(host.QueueOutput, o.task.work)
-			if o.task.done != nil {
-				s.loop.queueCall(o.task.done)
-				hasCompletion = true
-			}
 		default:
 			s.send(o.to, o.channel, o.parts...)
 		}
 	}
 	clear(s.running)
-	return hasCompletion
 }
 
 func (s *outputStage) send(to api.NodeID, channel host.Channel, parts ...[]byte) {

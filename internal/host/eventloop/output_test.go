@@ -33,7 +33,7 @@ func TestOutputsKeepTheirOrderAcrossOwnersAndRunners(t *testing.T) {
 		loop.Send(0, host.ChannelReply, takeMessage())
 		message := takeMessage()
 		host.RunOutput(loop, func(send host.SendFunc) { send(0, host.ChannelReply, message) })
-		loop.Run(host.QueueOutput, func() {}, completions.Done)
+		host.RunOutput(loop, func(host.SendFunc) { completions.Done() })
 		loop.Run(host.QueueRead, func() {}, completions.Done)
 	}
 	for poster := range posterCount {
@@ -51,7 +51,7 @@ func TestOutputsKeepTheirOrderAcrossOwnersAndRunners(t *testing.T) {
 	require.EqualValues(t, 8*len(sentNumbers), loop.GetNonLogBytes())
 }
 
-func TestBusyLoopContinuesWhileItsOutputRuns(t *testing.T) {
+func TestLoopContinuesWhileTheOutputOfALongPassRuns(t *testing.T) {
 	loop, machine := newTestLoop(t, Config{}), &testMachine{}
 	isRunning, release := make(chan struct{}), make(chan struct{})
 	defer close(release)
@@ -62,6 +62,7 @@ func TestBusyLoopContinuesWhileItsOutputRuns(t *testing.T) {
 				close(isRunning)
 				<-release
 			})
+			time.Sleep(minPipelinedPassTime)
 		}
 		if passCount.Load() < 3 {
 			return 0
@@ -73,13 +74,13 @@ func TestBusyLoopContinuesWhileItsOutputRuns(t *testing.T) {
 	require.Eventually(t, func() bool { return passCount.Load() == 3 }, time.Minute, time.Millisecond)
 }
 
-func TestIdleLoopRunsOutputAndItsCompletionOnTheCaller(t *testing.T) {
+func TestIdleLoopRunsOutputOnTheCaller(t *testing.T) {
 	loop := newTestLoop(t, Config{})
 	loop.Start(&testMachine{})
 	// The loop's own goroutine may still be the owner or the runner after its first pass.
 	require.Eventually(t, func() bool {
 		var isDone atomic.Bool
-		loop.PostAndRun(func() { loop.Run(host.QueueOutput, func() {}, func() { isDone.Store(true) }) })
+		loop.PostAndRun(func() { host.RunOutput(loop, func(host.SendFunc) { isDone.Store(true) }) })
 		return isDone.Load()
 	}, time.Minute, time.Millisecond)
 }

@@ -17,6 +17,9 @@ import (
 const (
 	// maxBorrowedTime is how long after its first pass began a borrowed goroutine may start another.
 	maxBorrowedTime = 200 * time.Microsecond
+	// minPipelinedPassTime is about what it takes until a woken goroutine runs. The output of a shorter pass is done sooner
+	// if the next pass waits for it.
+	minPipelinedPassTime = 200 * time.Microsecond
 	// maxSleep bounds how late a deadline is noticed after a suspend, which the alarm does not count.
 	maxSleep = time.Second
 	// An alarm that is early but at least minKeptDelay away stays as it is, because the deadline will probably change
@@ -44,16 +47,26 @@ type ownerState struct {
 // runOwnGoroutine is the owner at first, and after each wakeup.
 func (l *Loop) runOwnGoroutine() {
 	for !l.isStopped.Load() {
-		l.runPass()
+		start, end := l.runPass()
 		runTasks(l.takeDeferred(nil))
-		if !l.releaseIfIdle() {
-			l.output.startOwnGoroutine()
-			continue
-		}
-		if hasCompletion := l.output.runPending(); !hasCompletion || !l.acquireForPending() {
+		if l.releaseIfIdle() {
+			l.output.runPending()
 			<-l.wakeup
+		} else {
+			l.startOutput(end - start)
 		}
 	}
+}
+
+// startOutput follows a pass of passTime if the owner continues with another.
+func (l *Loop) startOutput(passTime time.Duration) {
+	start := l.Now()
+	if passTime < minPipelinedPassTime {
+		l.output.runPending()
+	} else {
+		l.output.startOwnGoroutine()
+	}
+	l.busyTime.Add(int64(l.Now() - start))
 }
 
 func (l *Loop) watchAlarm() {
@@ -68,20 +81,12 @@ func (l *Loop) watchAlarm() {
 // RunPending handles the queued events on the calling goroutine, unless another one is already doing so.
 // The caller must hold no lock, and must not be inside any machine.
 func (l *Loop) RunPending() {
-	// The second round continues with a frame that the first has encoded.
-	if l.borrowLoop() && l.borrowLoop() {
-		l.wakeForPending()
-	}
-}
-
-// borrowLoop makes passes and runs their output, unless the loop needs none. It reports whether that has queued a completion.
-func (l *Loop) borrowLoop() (hasCompletion bool) {
 	if !l.acquireForPending() {
-		return false
+		return
 	}
 	start, tasks := l.Now(), make([]func(), 0, 4)
 	for {
-		end := l.runPass()
+		passStart, end := l.runPass()
 		tasks = l.takeDeferred(tasks)
 		if l.releaseIfIdle() {
 			break
@@ -90,11 +95,10 @@ func (l *Loop) borrowLoop() (hasCompletion bool) {
 			l.wakeup <- struct{}{}
 			break
 		}
-		l.output.startOwnGoroutine()
+		l.startOutput(end - passStart)
 	}
-	hasCompletion = l.output.runPending()
+	l.output.runPending()
 	runTasks(tasks)
-	return hasCompletion
 }
 
 // RunAfterPass has the owner run task after this pass. A borrowed goroutine releases the loop first, so task costs no wakeup
@@ -145,11 +149,10 @@ func (l *Loop) needsPassLocked() bool {
 	return len(l.inbox) > 0 || l.hasAlarmExpired || l.isStopped.Load()
 }
 
-// runPass returns the time of its end.
-func (l *Loop) runPass() host.Time {
+func (l *Loop) runPass() (start, end host.Time) {
 	o := &l.owner
 	l.takeEvents()
-	start := l.Now()
+	start = l.Now()
 	for i := 0; i < len(o.events) && !l.isStopped.Load(); i++ {
 		e := &o.events[i]
 		o.arrivedAt = e.arrivedAt
@@ -161,17 +164,17 @@ func (l *Loop) runPass() host.Time {
 	}
 	clear(o.events)
 	if l.isStopped.Load() {
-		return start
+		return start, start
 	}
 	deadline := o.machine.Advance()
 	o.outputs = l.output.addOutputs(o.outputs)
-	end := l.Now()
+	end = l.Now()
 	l.busyTime.Add(int64(end - start))
 	o.isDue = deadline <= end
 	if !o.isDue {
 		l.setAlarm(min(deadline, end+maxSleep), end)
 	}
-	return end
+	return start, end
 }
 
 // takeEvents exchanges the inbox with the owner's events.

@@ -9,7 +9,7 @@ import (
 )
 
 // workerLimits holds each queue's concurrency. QueueRead's covers point reads that miss every cache.
-var workerLimits = [host.QueueOutput]int{
+var workerLimits = [host.QueueCount]int{
 	host.QueueControl: 1, host.QueueLog: 1, host.QueueApply: 1, host.QueueRead: 64, host.QueueBulk: 8,
 	host.QueueFrame: 1,
 }

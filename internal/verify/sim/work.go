@@ -47,11 +47,8 @@ func (q *workQueues) retryStalledJobs() {
 func (j *job) scheduleStep(step func()) {
 	s := j.host.simulation
 	limit := s.config.diskDelay + j.host.node.extraDiskDelay
-	switch j.queue {
-	case host.QueueRead, host.QueueFrame:
+	if j.queue == host.QueueRead || j.queue == host.QueueFrame {
 		limit /= 4
-	case host.QueueOutput:
-		limit = maxWakeDelay
 	}
 	s.schedule(s.drawDelay(limit), step)
 }
