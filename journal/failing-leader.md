@@ -48,6 +48,9 @@ So does the resignation after a log write of 2 s, which needs no probe.
 | A majority's index that stands still meant a blocked log, which needs no rate | Equal links of 1.5 MB/s under 5,000 writes/s: two elections in 38 s | Blocked means that no lagging node confirms anything: none in 80 s |
 | Saturated meant three quarters of the quota used | The batch threads are not measured, so at 20,000 writes/s one of nine equal nodes handed over. Its successor then lost its lease | A wait of 200% counts too, and [the members wait longer](bugs/f1143-floods-cause-elections.md) for a saturated leader |
 | Late writes alone ended a leader that held `ASYNC` writes | Its successor fences those tables until the merge, over the same slow link | Only failures count then |
+| The rate probe allowed any round trip up to 500 ms | A latency that rose for all nodes caused an election ([F1350](bugs/f1350-latency-causes-election.md)) | At most a third of the lag |
+| A blocked log counted only with failed or late writes | Long timeouts kept the leader for 16 s where late writes do not count ([F1351](bugs/f1351-long-timeout-keeps-blocked-leader.md)) | A write that has waited for 1 s counts |
+| One late write sufficed for a blocked log, without a rate | One large transaction on equal links caused an election ([F1352](bugs/f1352-large-write-causes-election.md)) | The rate is tested until a write fails |
 | Memory mattered only from level 2 on | At level 1, a leader's p99 was 1.9 s without any refusal, probably from garbage collection | Level 1 beside a replica at level 0 is evidence. Shown only in the simulator |
 
 ## Results

@@ -45,7 +45,7 @@ const (
 	kindEpochReply                            // epoch, value and flag of the query; body: wall time[, a clockReading]
 	kindPing                                  // value: send time
 	kindPong                                  // value of the ping
-	kindSuccessorQuery                        // epoch; value: SuccessorQuery.Nodes; body: SuccessorQuery.LogRate; from cluster version 5 on
+	kindSuccessorQuery                        // epoch; value: SuccessorQuery.Nodes; body: its LogRate[, its MaxRoundTrip]; from cluster version 5 on
 	kindSuccessorReply                        // epoch of a query whose check the sender passes
 	kindLimit
 )
@@ -86,6 +86,8 @@ type message struct {
 	slowNodes api.NodeSet
 	awaited   api.NodeSet
 	logRate   uint64
+	// maxRoundTrip is metadata.SuccessorQuery.MaxRoundTrip. It is 0 before cluster version 6.
+	maxRoundTrip time.Duration
 }
 
 // findStamp returns the received stamp of node, or the zero Stamp.
@@ -175,6 +177,9 @@ func (m *message) decodeBody(formatVersion int) error {
 	case m.kind == kindSuccessorQuery:
 		reader := wire.NewReader(m.body)
 		m.logRate = reader.Uint()
+		if reader.Len() > 0 {
+			m.maxRoundTrip = time.Duration(min(reader.Uint(), uint64(time.Hour)))
+		}
 		return reader.Err()
 	case m.kind == kindProposal:
 		m.proposal = &metadata.Proposal{}

@@ -27,9 +27,12 @@ type successorCheck struct {
 // advance repeats the leader's query.
 func (c *successorCheck) advance() {
 	if query := c.logReport.SuccessorQuery; query.Nodes != 0 && c.takeTick(&c.queryAt, c.options.HeartbeatInterval) {
+		body := appendUints(nil, query.LogRate)
+		if c.latest.State.GetClusterVersion() >= api.ClusterVersion6 {
+			body = appendUints(body, uint64(query.MaxRoundTrip))
+		}
 		c.network.sendToPeers(query.Nodes, message{
-			kind: kindSuccessorQuery, epoch: c.latest.State.Epoch, value: uint64(query.Nodes),
-			body: appendUints(nil, query.LogRate),
+			kind: kindSuccessorQuery, epoch: c.latest.State.Epoch, value: uint64(query.Nodes), body: body,
 		})
 	}
 }
@@ -41,8 +44,8 @@ func (c *successorCheck) receiveMessage(from api.NodeID, m *message) {
 	case m.kind == kindSuccessorReply:
 		c.passedUntil[from] = validUntil
 	case from == c.latest.State.Leader: // A former leader repeats its query until its engine has seen the new epoch.
-		c.receivedEpoch = m.epoch
-		c.received, c.receivedUntil = metadata.SuccessorQuery{Nodes: api.NodeSet(m.value), LogRate: m.logRate}, validUntil
+		c.receivedEpoch, c.receivedUntil = m.epoch, validUntil
+		c.received = metadata.SuccessorQuery{Nodes: api.NodeSet(m.value), LogRate: m.logRate, MaxRoundTrip: m.maxRoundTrip}
 		if c.logReport.PassesSuccessorCheck {
 			c.network.sendDirect(from, message{kind: kindSuccessorReply, epoch: m.epoch})
 		}

@@ -126,7 +126,7 @@ func (c *successorCheck) selectReached(now host.Time, query metadata.SuccessorQu
 		if query.LogRate > 0 {
 			validUntil = c.rateAnswers[node]
 		}
-		if now < validUntil {
+		if now < validUntil && (query.MaxRoundTrip == 0 || c.roundTrips[node] <= query.MaxRoundTrip) {
 			reached = reached.With(node)
 		}
 	}

@@ -279,6 +279,13 @@ func (t *Tracker) IsResolvedThrough(lastIndex uint64) bool {
 	return pendingCount == 0 && t.GetCommitIndex() == lastIndex
 }
 
+// HasUnmetWrite reports whether a write that was admitted before admittedBefore has met no step yet.
+func (t *Tracker) HasUnmetWrite(admittedBefore host.Time) bool {
+	return slices.ContainsFunc(t.waitQueues, func(l *waitQueue) bool {
+		return l.metCount < l.waiting.Len() && l.waiting.At(l.metCount).admittedAt < admittedBefore
+	})
+}
+
 // GetAtRiskCount returns the number of writes acknowledged under ASYNC that are not yet safe.
 func (t *Tracker) GetAtRiskCount() int { return t.atRisk.Len() }
 

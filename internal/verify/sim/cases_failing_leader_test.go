@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -234,4 +235,70 @@ func TestLeaderThatLacksCPUTimeIsReplacedOnlyByANodeWithMore(t *testing.T) {
 			require.Equal(t, test.isReplaced, refusedCount == 0, refusedCount)
 		})
 	}
+}
+
+const longTimeoutScope = "MAJORITY CLUSTER ABORT ON (timeout=30s)"
+
+// F1350. The links carry any rate, but a successor's round trips would be as long.
+func TestLeaderStaysWhenTheLatencyToAMajorityRises(t *testing.T) {
+	for names, delay := range map[string]time.Duration{"a1,a2,a3,a4,a5": 80 * time.Millisecond, "a3,a4,a5": 170 * time.Millisecond} {
+		t.Run(names, func(t *testing.T) {
+			forEachSeed(t, func(t *testing.T) {
+				s := startStallScenario(t, topology{1, 5, false}, "majority")
+				s.value = "v" // A higher rate would turn on relays, under which the lag far exceeds a successor's.
+				s.runFor(2 * time.Second)
+				s.network.addFault(&linkFault{
+					matches: matchChannels(matchOneWay(newNodeSet(s.getNodes(names)...), ^api.NodeSet(0)), dataChannels...), delay: delay,
+				})
+				_, leaders := s.observeWrites(8 * time.Second)
+				require.Empty(t, leaders)
+			})
+		})
+	}
+}
+
+// F1351. Late writes do not count in these cases, and none fails for 15 s.
+func TestLongTimeoutDoesNotKeepALeaderWithABlockedLog(t *testing.T) {
+	for name, test := range map[string]struct {
+		groupDelay time.Duration
+		scopes     []string
+	}{
+		"weak writes":    {0, []string{longTimeoutScope, "async"}},
+		"distant groups": {25 * time.Millisecond, []string{longTimeoutScope}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, func(t *testing.T) {
+				config := newLoadConfig(topology{3, 1, false})
+				config.control.HandsOverWhenSlow, config.groupDelay = true, test.groupDelay
+				s := startLoadScenario(t, config, "c1", test.scopes...)
+				s.value = "v"
+				s.runFor(time.Second)
+				s.confineLog("a1")
+				require.NotEqual(t, "a1", s.requireOneReplacement(maxStallGap))
+				require.Empty(t, s.state.Losses)
+			})
+		})
+	}
+}
+
+// runLargeWriteOnEqualLinks sends a write whose frame travels for seconds, in which no replica confirms anything.
+func runLargeWriteOnEqualLinks(t *testing.T, scope string) (*scenario, *call) {
+	const valueBytes = 900_000
+	s := startPlacementScenario(t, threeNodes, "")
+	s.output = nil
+	for _, n := range s.nodes {
+		s.network.limitUplink(n, valueBytes/3)
+	}
+	write := s.startCall("a1", newWrite(scope, newPut("bookings", "k", strings.Repeat("v", valueBytes))))
+	s.runFor(10 * time.Second)
+	return s, write
+}
+
+// F1352.
+func TestLargeWriteOnEqualLinksCausesNoElection(t *testing.T) {
+	forEachSeed(t, func(t *testing.T) {
+		s, write := runLargeWriteOnEqualLinks(t, longTimeoutScope)
+		require.EqualValues(t, 1, s.state.Epoch)
+		s.requireSuccess(write)
+	})
 }

@@ -32,3 +32,9 @@ func TestKnownBugF1241LeaderWhoseRequestsAloneArriveSlowlyStays(t *testing.T) {
 	require.Empty(t, leaders)
 	require.Less(t, s.countSuccesses(), len(s.calls)*4/5)
 }
+
+// The write aborts while its frame travels, so the log counts as blocked, and a successor's rate is not tested.
+func TestKnownBugF1352LargeWriteThatTimesOutCausesAnElection(t *testing.T) {
+	s, _ := runLargeWriteOnEqualLinks(t, "majority")
+	require.Greater(t, s.state.Epoch, uint64(1))
+}
