@@ -22,7 +22,7 @@ type LeaderStatus struct {
 	Events []ScopeEvent `json:"events"`
 	// Awaited holds the nodes that each epoch's fence waits for.
 	Awaited map[uint64]NodeSet `json:"awaited"`
-	// AwaitedHolders holds those of Awaited whose present incarnation may hold writes, even if no grant names it.
+	// AwaitedHolders holds those of Awaited whose present incarnation may hold or must store writes, even if no grant names it.
 	AwaitedHolders NodeSet `json:"awaited_holders,omitempty"`
 	// CopyTargets holds those of each Awaited that are running, and must store the fence's orphan log.
 	CopyTargets map[uint64]NodeSet `json:"copy_targets,omitempty"`

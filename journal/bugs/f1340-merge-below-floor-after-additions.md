@@ -28,6 +28,7 @@ the write is merged and the loss record names it, like any undecided write.
 all its steps, so this also applies to a write whose `ASYNC` step had no grant. Nothing changes if the data nodes are the same.
 
 **What remains.** A fence that began before `upgrade finalize` has no such record, and merges as in 0.5.0.
+`TestKnownBugF1340FenceFromBeforeTheUpgradeMergesBelowTheFloor` shows it. [F1360](f1360-declaration-of-a-former-node-has-no-effect.md) came from this fix.
 
 **Tests.** `TestOrphanMeetsItsFloorAfterAdditions` and `TestMergeAwaitsFormerNodesAfterAdditions` fail the `floor` check without the fix.
 `TestOrphanWithoutDecisionAfterTopologyChange` covers removals and declarations. With the fix applied to `b3ffe0ad`, seed 20191 relays the orphans and passes.
