@@ -309,9 +309,9 @@ func (p *placementProbe) compareReports(delay time.Duration, isFailureDue bool, 
 			p.moreCPU = p.moreCPU.With(node)
 		}
 		// A stall that all nodes share reaches the leader's median before it reaches their reports. So the leader must have
-		// been much slower throughout the probe, or else be slower by twice as much. Any idle link looks that fast
-		// beside a full one, which the engine's successor check tests instead.
-		isFarSlower := isFailureDue && !p.logReport.IsLogLate && isMuchSlower(delay, 2*report.delay)
+		// been much slower throughout the probe, or else be slower by twice as much in every sample, since packet loss moves
+		// each median at random. Any idle link looks that fast beside a full one, which the engine's successor check tests instead.
+		isFarSlower := isFailureDue && !p.logReport.IsLogLate && isMuchSlower(slices.Min(p.meter.samples[:]), 2*report.delay)
 		if isFarSlower || (isComplete && isMuchSlower(p.lowestDelay, report.delay)) {
 			lowerDelay = lowerDelay.With(node)
 		}

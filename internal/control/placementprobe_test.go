@@ -52,6 +52,31 @@ func TestLeaderStaysUnlessAnotherNodeIsMuchFaster(t *testing.T) {
 	}
 }
 
+// runWithIntermittentDelays delays each node in turn for duration while writes fail, as equal packet loss does at random.
+func runWithIntermittentDelays(t *testing.T, duration time.Duration) (epoch uint64) {
+	c := startCluster(t, threeNodes, 1)
+	for _, node := range c.nodes {
+		node.areWritesFailing = true
+	}
+	for range 30 {
+		for _, node := range c.nodes {
+			node.sendDelay = 60 * millisecond
+			c.runFor(duration)
+			node.sendDelay = 0
+		}
+	}
+	return c.state.Epoch
+}
+
+// F1353. Each delay covers two thirds of the samples, so each node's median is sometimes the only high one.
+func TestFailingLeaderStaysWhileAllNodesHaveIntermittentDelays(t *testing.T) {
+	require.EqualValues(t, 1, runWithIntermittentDelays(t, 500*millisecond))
+}
+
+func TestKnownBugF1353DelaysThatCoverEverySampleCauseAHandover(t *testing.T) {
+	require.Greater(t, runWithIntermittentDelays(t, 1500*millisecond), uint64(1))
+}
+
 func TestOneLowDelayReportAmongManyCausesNoHandover(t *testing.T) {
 	c := startCluster(t, nineNodes, 1)
 	for _, node := range c.nodes {
