@@ -56,3 +56,21 @@ func TestTargetThatLacksSpaceNoticesASilentSource(t *testing.T) {
 	require.Empty(t, c.listHolders())
 	require.ErrorIs(t, c.waitForOutcome(result), ErrSourceSilent)
 }
+
+// F1302: the shortage includes what the reserve lacks, but only while a part of the copy is missing.
+func TestCompleteCopyLacksNoSpaceBelowTheReserve(t *testing.T) {
+	const stagingBytes = -1000
+	c := newClusterWithFiles(t, smallChunks)
+	c.target.SetStagingBytes(stagingBytes)
+	result := c.startAttempt(0)
+	c.runFor(time.Second)
+	_, totalBytes := c.target.GetProgress()
+	require.Equal(t, totalBytes-stagingBytes, c.target.GetLackingBytes())
+	c.target.SetStagingBytes(math.MaxInt64)
+	current := c.target.target.attempt
+	c.runUntil(func() bool { return current.window.missingBytes == 0 })
+	c.target.SetStagingBytes(stagingBytes)
+	c.target.target.updateShortage(current, 0)
+	require.Zero(t, c.target.GetLackingBytes())
+	c.requireInstalled(result)
+}

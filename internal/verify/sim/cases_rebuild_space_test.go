@@ -21,10 +21,11 @@ func TestReplicaKeepsItsOutdatedStoreUntilTheCopyFits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newCatchUpScenario(t, members, "a3", keyCount)
 			s.runFor(4 * time.Second)
+			applied, incarnation := s.replica.process.store.GetApplied(), s.replica.getMember().Incarnation
+			require.NotZero(t, applied.Index)
 			s.setStagingBytes(keyCount * valueBytes / 2) // The store is twice as large.
 			s.startBacklog(13*time.Second, 10)
 			s.requireCondition(func() bool { return s.eventCounts["rebuild_lacks_space"] > 0 })
-			applied := s.replica.process.store.GetApplied()
 			s.runFor(10 * time.Second)
 			require.Equal(t, applied, s.replica.process.store.GetApplied())
 			require.Regexp(t, `: 0\.0 of 0\.\d MB; it waits for 0\.\d MB more of free disk space$`, s.getReplicaStatus().Detail)
@@ -32,6 +33,7 @@ func TestReplicaKeepsItsOutdatedStoreUntilTheCopyFits(t *testing.T) {
 			s.setStagingBytes(math.MaxInt64)
 			require.Less(t, s.measureCatchUp(10*time.Second), 10*time.Second)
 			require.Equal(t, 1, s.eventCounts["rebuild_finished"])
+			require.Equal(t, incarnation, s.replica.getMember().Incarnation)
 		})
 	}
 }
