@@ -95,6 +95,9 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 	used := getNamedNodes(s.Grants)
 	for _, fence := range s.Fences {
 		used |= getNamedNodes(fence.Grants)
+		for _, nodes := range fence.Topologies {
+			used |= nodes
+		}
 	}
 	for _, other := range s.Members {
 		used = used.With(other.ID)

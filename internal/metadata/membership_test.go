@@ -45,3 +45,13 @@ func TestLeavingMemberThatStartsDoesNotBlockTheNextRemoval(t *testing.T) {
 	require.False(t, s.CanPromote(s.FindMember("b2")))
 	require.NoError(t, s.removeMember("b1"))
 }
+
+// F1361: a new node in the slot of a removed one would count as a data node of the fence's epoch.
+func TestAddedMemberGetsNoSlotOfAFencedTopology(t *testing.T) {
+	s := newServingState(t)
+	removedSlot := GetFirstNode(^SelectMembers(s.Members, func(*Member) bool { return true }))
+	s.Fences = []Fence{{Epoch: 1, Topologies: []api.NodeSet{s.GetTopology().GetNodes().With(removedSlot)}}}
+	s.NextSlot = api.MaxMembers
+	require.NoError(t, s.addMember(&Member{Name: "a4", Group: "a"}))
+	require.NotEqual(t, removedSlot, s.FindMember("a4").ID)
+}
