@@ -286,9 +286,9 @@ func TestNewerFormatIsNotTreatedAsDamage(t *testing.T) {
 
 func TestNewerFrameFormatIsNotTreatedAsDamage(t *testing.T) {
 	options, frames := getTestOptions(vfs.NewMem()), makeFrames(newRandom(1), api.Position{Epoch: 1}, 1, 10)
-	// An index entry selects the latest format, so the test uses the first version that this release lacks.
-	indexEntry := &logentry.Entry{Writes: []logentry.Write{{IsIndexEntry: true}}}
-	frames[0] = logentry.EncodeFrame(frames[0].Header, []*logentry.Entry{indexEntry}, logentry.CompressionNone)
+	// An ADD from 0 selects the latest format, so the test uses the first version that this release lacks.
+	addEntry := &logentry.Entry{Results: []int64{1}, ZeroBases: api.ZeroBases("").AppendBase(0, api.ZeroBaseAbsent)}
+	frames[0] = logentry.EncodeFrame(frames[0].Header, []*logentry.Entry{addEntry}, logentry.CompressionNone)
 	log, data := openLog(t, "log", options), frames[0].Data
 	data[8]++
 	binary.LittleEndian.PutUint32(data[4:], crc32.Checksum(data[8:], crc32.MakeTable(crc32.Castagnoli)))
