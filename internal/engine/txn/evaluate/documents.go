@@ -102,6 +102,8 @@ func (t *Transaction) ComputeEdits(
 	current := append(array[:0], make([]storedvalue.Value, len(t.operations))...)
 	// The totals are what Evaluate will count, which includes the edits that are reused. It ends where one exceeds its limit.
 	totalWork, totalChangeBytes := 0, 0
+	var scratch scratchLease
+	defer scratch.release()
 	for i := 0; i < len(t.operations) && totalWork <= MaxWork && totalChangeBytes <= api.MaxIndexChangeBytes; i++ {
 		operation, key, row := &t.operations[i], &t.keys[i], &current[t.keys[i].firstUse]
 		if !t.getFirstKey(i).hasDocument {
@@ -114,7 +116,7 @@ func (t *Transaction) ComputeEdits(
 			}
 			if indexes := t.getFirstKey(i).indexes; !key.edit.isValid(row, indexes, remainingWork) {
 				work := document.Work{Limit: min(workLimit-spentWork, remainingWork), Meter: meter}
-				computed := computeEdit(editCodec{Codec: codec, cache: rows.GetTextCache()}, operation, row, indexes, &work)
+				computed := computeEdit(editCodec{Codec: codec, cache: rows.GetTextCache(), scratch: scratch.get()}, operation, row, indexes, &work)
 				spentWork += min(work.Spent, work.Limit)
 				if computed == nil || (computed.work <= remainingWork && (work.Spent > work.Limit || row.OmittedBytes > 0)) {
 					return spentWork, false
@@ -174,8 +176,7 @@ func computeEdit(
 ) *edit {
 	result := &edit{isFound: row.Found, input: row.Data, omittedBytes: row.OmittedBytes, indexes: indexes}
 	usedBytes := work.GetUsedBytes()
-	codec.scratch = scratchPool.Get().(*editScratch)
-	defer codec.scratch.release()
+	defer codec.scratch.reset()
 	err := result.applyOperation(codec, operation, work)
 	if errors.Is(err, document.ErrMemoryLimit) {
 		return nil

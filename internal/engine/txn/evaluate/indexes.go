@@ -133,7 +133,7 @@ func chargeEntries(meter *document.Meter, definition *index.Definition, removed,
 func (e *edit) appendDifference(definition *index.Definition, removed, added []index.Entry) (byteCount int) {
 	start := len(e.changes)
 	if count := len(removed) + len(added); start+count > cap(e.changes) {
-		e.changes = slices.Grow(e.changes, max(count, start))
+		e.changes = append(make([]indexChange, 0, start+max(count, start)), e.changes...)
 	}
 	for len(removed)+len(added) > 0 {
 		order := len(added) - len(removed)

@@ -23,9 +23,22 @@ type editScratch struct {
 
 var scratchPool = sync.Pool{New: func() any { return new(editScratch) }}
 
-func (s *editScratch) release() {
-	s.referring = editScratch{}.referring
-	scratchPool.Put(s)
+func (s *editScratch) reset() { s.referring = editScratch{}.referring }
+
+// scratchLease gives one editScratch to all edits of a transaction, and takes none if they are all valid already.
+type scratchLease struct{ scratch *editScratch }
+
+func (l *scratchLease) get() *editScratch {
+	if l.scratch == nil {
+		l.scratch = scratchPool.Get().(*editScratch)
+	}
+	return l.scratch
+}
+
+func (l *scratchLease) release() {
+	if l.scratch != nil {
+		scratchPool.Put(l.scratch)
+	}
 }
 
 // copyChanges returns changes in two allocations, which are all that the sequencer reads of them.
