@@ -15,7 +15,7 @@ import (
 
 // maxDirectSends is the number of messages of one list that the stage writes itself. Further messages are written in
 // parallel by the transport's goroutines.
-const maxDirectSends = 8
+const maxDirectSends = 2
 
 // output is a worker's wakeup if pool is set, work of host.RunOutput if compute is set, or else a message.
 type output struct {
