@@ -59,7 +59,7 @@ Three pairs of whole runs then gave that version a median of 9.2, 13.2 and 10.8 
 - **The chosen variant takes a seventh off the loop, and adds no latency.** The first version took up to a third off, but added 0.5 to 0.7 ms to the median and up to a tenth to the leader's CPU time. It was better only with 200 routers.
   The commit "Encode frames in the loop again, and pipeline only the output of a long pass" removes it. At 220,000/s the stage gains little, because frames above 96 KiB had a worker already.
 - **Polling and spaced passes lost.** They were the expected winners, and only they come near 3 µs. But they add a sixth to the leader's CPU and 0.6 to 3 ms to the median, so they would improve the figure and worsen the service. They were hooks in an experimental build, and were never committed.
-- **The stage writes up to eight messages of a list itself.** That covers a stripe or a relay's copies. The gain is within the noise.
+- **The stage writes two messages of a list itself.** With eight, as in the second comparison, direct fan-out on one machine sent its copies one after another. That saved 5% of the CPU time, but the median was 5.5, 5.1 and 5.1 ms, against 4.8, 4.9 and 4.9 with two, and 4.5 to 5.3 for 0.5.0.
 - **Passes keep 384 operations.** Shorter ones changed nothing measurable, and each pass visits every ready stream.
 - **The sequencer loads the cache lines of 16 requests stage by stage,** with the overlay's newest writes, where it had a pipeline of four stages. A router's batch has about 16 requests, so that pipeline was mostly filling. The ceiling did not change, and the gain at 90,000 writes/s was not measured alone.
 

@@ -22,4 +22,6 @@ Stripes need a fifth of the rate from each connection, and their parity hides on
 
 **Cost.** The first two episodes still show, and two more after each retest. Stripes add a hop, which did not show in the median here: 11.0 ms against 11.1.
 
+The fix is shown in the simulator. No run on separate machines is known to have triggered it.
+
 **Tests.** `TestIntermittentLinkQueuesEndDirectFanOut` and `TestQueuesOfOneLinkKeepDirectFanOut`.
